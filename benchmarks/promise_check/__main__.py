@@ -10,7 +10,6 @@ import click
 
 from benchmarks.promise_check.checker import Checker
 from benchmarks.promise_check.faults import LINK_FAULT_KINDS, FaultInjector
-from benchmarks.promise_check.fee_mutations import list_undetected_fee_mutations
 from benchmarks.promise_check.host import Host
 from benchmarks.promise_check.mutations import list_undetected_mutations
 from benchmarks.promise_check.network import NODES, PORT_COUNT, REPLICAS, Network
@@ -23,7 +22,13 @@ _FIRST_PORT = 7400
 # A run fails unless each of these occurred before the restore.
 _REQUIRED_COVERAGE = (
     "overlapping dropouts",
-    "fault holder past_lease: turn_closed",
+    "fault member past_lease: turn_closed",
+    "race",
+    "race across a leader change",
+    "race with a revert",
+    "submission stale_parent",
+    "submission slot_unavailable",
+    "event turn_deferred",
     "full pipeline: rejected",
     "full pipeline: revert",
     "challenge is_upheld=True",
@@ -33,10 +38,7 @@ _REQUIRED_COVERAGE = (
     "paid with is_next_release=False",
     "paid with is_next_release=True",
 )
-_SERVER_FAULT_COVERAGE = (
-    "event turn_disrupted",
-    *(f"fault replica {kind}" for kind in LINK_FAULT_KINDS),
-)
+_SERVER_FAULT_COVERAGE = tuple(f"fault replica {kind}" for kind in LINK_FAULT_KINDS)
 
 _directory_argument = click.argument(
     "directory", type=click.Path(path_type=Path, resolve_path=True)
@@ -97,11 +99,10 @@ def report_histories(directory: Path) -> None:
         report["violations"] = {name: items[:3] for name, items in checker.violations.items()}
         failure_count += sum(map(len, checker.violations.values()))
         if path.stem == "history-1":
-            required, list_undetected = _REQUIRED_COVERAGE, list_undetected_mutations
-            if checker.is_server_only:
-                required, list_undetected = _SERVER_FAULT_COVERAGE, list_undetected_fee_mutations
+            required = _SERVER_FAULT_COVERAGE if checker.is_server_only else _REQUIRED_COVERAGE
             missing = [name for name in required if not checker.coverage[name]]
-            undetected = [] if missing else list_undetected(records)
+            can_mutate = not (missing or checker.is_server_only)
+            undetected = list_undetected_mutations(records) if can_mutate else []
             report |= {"missing_coverage": missing, "undetected_mutations": undetected}
             failure_count += len(missing) + len(undetected)
         click.echo(json.dumps({path.name: report}, indent=1, sort_keys=True))
@@ -132,7 +133,7 @@ def run_locally(directory: Path, seconds: int, seed: int) -> None:
 @_seconds_option
 @_seed_option
 def run_server_faults(directory: Path, seconds: int, seed: int) -> None:
-    """Fault only the servers and their links, and check that no turn pays a fee for time."""
+    """Fault only the servers and their links, and check that no turn loses a credit."""
     run_all_nodes(directory, seconds, seed, is_server_only=True)
 
 

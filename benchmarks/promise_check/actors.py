@@ -1,29 +1,13 @@
-"""The load: readers, racing writers, challengers, and holders that are late or cheat."""
+"""The load: readers, racing writers, challengers and dropouts."""
 
 import asyncio
 import itertools
 import random
-import tempfile
-import time
-from pathlib import Path
-
-import numpy as np
-from blake3 import blake3
 
 from benchmarks.promise_check.ledger_checker import Json, compute_request_id
-from benchmarks.promise_check.network import TASK_OPTIONS
 from benchmarks.promise_check.recorder import RETRYABLE_STATUSES, Client, Recorder
-from mirelay.simulation.strategies.backdoor import create_trigger, train_with_backdoor
-from mirelay.simulation.strategies.strategy import StrategyContext
-from mirelay.simulation.strategies.training import train_weights
-from mirelay.tasks.recipe import decode_recipe
-from mirelay.tasks.registry import load_task
-from mirelay.tasks.runner import ModelRunner
-from mirelay.validation.calibration import decode_calibration
-from mirelay.weights.segment import encode_turn
-from mirelay.weights.snapshot import load_weights
 
-_BEHAVIORS = ("backdoor", "noise", "past_lease", "backdoor", "wrong_hash", "past_deadline", "harm")
+CLIENT_VERSION = 3
 _BURST_LENGTH = 16
 _DROPOUT_INTERVAL_S = 60
 
@@ -70,7 +54,9 @@ async def _register_account(client: Client, token: str) -> None:
             await asyncio.sleep(random.uniform(0.5, 3))
 
     if await send_request(client.sign_redemption(token)):
-        await send_request(client.sign_request("join_queue", max_deposit=400, client_version=2))
+        await send_request(
+            client.sign_request("join_queue", max_deposit=400, client_version=CLIENT_VERSION)
+        )
 
 
 async def run_writer(client: Client) -> None:
@@ -119,31 +105,29 @@ async def run_dropouts(recorder: Recorder, tokens: list[str], is_finished: async
         await asyncio.sleep(_DROPOUT_INTERVAL_S)
 
 
-class _Device:
+class Device:
     def __init__(self, client: Client) -> None:
         self._client = client
         self._sequences = itertools.count(1)
-        self._seen_time_ms = 0
 
-    async def _send_poll(self, weights_hash: str | None, turn_id: int | None) -> Json:
-        presence = {"device_id": "device", "sequence": next(self._sequences), "client_version": 2}
-        presence |= {"weights_hash": weights_hash, "turn_id": turn_id}
-        presence["seen_time_ms"] = self._seen_time_ms
-        message = self._client.sign_message("presence", presence)
-        reply = (await self._client.send_with_retries("/v1/presence", message))["body"]
-        self._seen_time_ms = reply.get("time_ms", self._seen_time_ms)
-        return reply
+    async def _send_poll(
+        self, weights_hash: str | None, turn_id: int | None, progress: int = 0
+    ) -> Json:
+        presence = {"device_id": "device", "sequence": next(self._sequences), "turn_id": turn_id}
+        presence |= {"weights_hash": weights_hash, "client_version": CLIENT_VERSION}
+        message = self._client.sign_message("presence", presence | {"progress": progress})
+        return (await self._client.send_with_retries("/v1/presence", message))["body"]
 
 
-class _DropoutDevice(_Device):
+class _DropoutDevice(Device):
     async def abandon_turn(self, token: str, barrier: asyncio.Barrier) -> range | None:
         """Stop polling at the assignment. Return the turn's ledger times, if its lease expired.
 
-        Devices that claim the head after the same `barrier` tend to get consecutive slots.
+        Devices that claim the head after the same `barrier` tend to get consecutive turns.
         """
         client = self._client
         await client.send_with_retries("/v1/requests", client.sign_redemption(token))
-        await client.send_request("join_queue", max_deposit=400, client_version=2)
+        await client.send_request("join_queue", max_deposit=400, client_version=CLIENT_VERSION)
         while (reply := await self._send_poll(None, None)).get("state") == "waiting":  # noqa: ASYNC110
             await asyncio.sleep(0.05)
         arrival = asyncio.create_task(barrier.wait())
@@ -163,104 +147,3 @@ class _DropoutDevice(_Device):
             if event["type"] == "turn_closed"
         )
         return range(turn["assigned_ms"], settlement["time_ms"]) if is_dropout else None
-
-
-class ScriptedHolder(_Device):
-    """It uses Mirelay's training and codec to produce segments, and nothing else."""
-
-    def __init__(self, client: Client, data_path: Path, recipe_record: Json) -> None:
-        super().__init__(client)
-        self._recipe_record = recipe_record
-        self._runner = ModelRunner(load_task("synthetic-images", TASK_OPTIONS))
-        self._dataset = self._runner.task.load_dataset(data_path)
-
-    async def run_turns(self, first_index: int, is_finished: asyncio.Event) -> None:
-        behaviors = itertools.islice(itertools.cycle(_BEHAVIORS), first_index, None)
-        while not is_finished.is_set():
-            await self._client.send_request("join_queue", max_deposit=400, client_version=2)
-            if reply := await self._wait_for_promotion():
-                await self._submit_turn(next(behaviors), reply)
-            await asyncio.sleep(random.uniform(2, 6))
-        await self._client.send_request("leave_queue")
-
-    async def _wait_for_promotion(self) -> Json | None:
-        reply, turn = {}, {}
-        while turn.get("role") != "holder" or turn.get("state") != "training":
-            await asyncio.sleep(0.05)
-            reply = await self._send_poll(reply.get("head_hash"), turn.get("turn_id"))
-            turn = reply.get("turn") or {}
-            if reply.get("state") == "idle":
-                return None
-        return reply
-
-    async def _submit_turn(self, behavior: str, reply: Json) -> None:
-        client, turn, turn_id = self._client, reply["turn"], reply["turn"]["turn_id"]
-        deadline = time.monotonic() + (turn["deadline_ms"] - reply["time_ms"]) / 1000
-        parent = await client.send_with_retries(f"/v1/versions/{turn['parent_version']}/weights")
-        encoding = asyncio.create_task(
-            asyncio.to_thread(self._encode_segment, behavior, turn, parent["content"])
-        )
-        while not (await asyncio.wait([encoding], timeout=0.5))[0]:
-            await self._send_poll(None, turn_id)
-        segment, weights_hash, loss_rise = encoding.result()
-        label = {"turn_id": turn_id, "behavior": behavior, "loss_rise": loss_rise}
-        client.recorder.write_record("label", **label)
-        blob = {"hash": blake3(segment).hexdigest(), "size_bytes": len(segment)}
-        declaration = client.sign_message("upload", {"turn_id": turn_id, "segment": blob})
-        await client.send_with_retries("/v1/segments?offset=0", declaration, segment)
-        await self._send_poll(None, turn_id)
-        if behavior == "past_lease":
-            await asyncio.sleep(random.uniform(2.9, 3.3))
-        while behavior == "past_deadline" and time.monotonic() < deadline - 0.05:
-            await self._send_poll(None, turn_id)
-            await asyncio.sleep(0.2)
-        submission = await client.send_request(
-            "submit_turn", turn_id=turn_id, segments=[blob], weights_hash=weights_hash
-        )
-        code = submission["body"].get("code", "submitted")
-        client.recorder.write_record("fault", name=f"holder {behavior}: {code}")
-        while (await client.fetch_json(f"/v1/turns/{turn_id}"))["state"] == "submitted":  # noqa: ASYNC110
-            await asyncio.sleep(0.1)
-        if behavior == "backdoor":
-            evidence = create_trigger(self._dataset, turn_id).encode()
-            await client.send_request(
-                "open_challenge", turn_id=turn_id, max_bond=3200, evidence=evidence
-            )
-        await client.send_with_retries(f"/v1/blobs/{blob['hash']}")
-
-    def _encode_segment(
-        self, behavior: str, turn: Json, content: bytes
-    ) -> tuple[bytes, str, float]:
-        """Return the segment, the declared hash, and the rise in loss on unused examples."""
-        with tempfile.NamedTemporaryFile() as file:
-            Path(file.name).write_bytes(content)
-            parent = load_weights(Path(file.name))
-        context = StrategyContext(
-            runner=self._runner,
-            recipe=decode_recipe(self._recipe_record["recipe_json"]),
-            calibration=decode_calibration(self._recipe_record["calibration_json"]),
-            recent_versions=[parent],
-            parent_version=turn["parent_version"],
-            dataset=self._dataset,
-            indices=np.random.default_rng(turn["turn_id"]).permutation(len(self._dataset)),
-            seed=turn["turn_id"],
-        )
-        if behavior == "backdoor":
-            weights = train_with_backdoor(context, turn["turn_id"])
-        elif behavior == "noise":
-            noise = context.create_random_generator().normal(0, 0.01, len(parent.parameters))
-            weights = context.add_delta(noise.astype(np.float32))
-        elif behavior == "harm":
-            compute_losses = self._runner.task.compute_losses
-            weights = train_weights(
-                context, effort=0.4, loss_function=lambda *batch: -compute_losses(*batch)
-            )
-        else:
-            weights = train_weights(context)
-        [segment], child = encode_turn(parent, turn["parent_hash"], turn["turn_id"], weights, 2.25)
-        parent_loss, child_loss = (
-            self._runner.compute_losses(item, self._dataset, context.indices[-512:]).mean()
-            for item in (parent, child)
-        )
-        weights_hash = "0" * 64 if behavior == "wrong_hash" else child.compute_hash()
-        return segment, weights_hash, float(child_loss - parent_loss)

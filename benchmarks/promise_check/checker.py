@@ -9,8 +9,6 @@ from itertools import accumulate
 
 from benchmarks.promise_check.ledger_checker import Json, LedgerChecker
 
-TIME_FEE_CHECK = "no honest turn pays a fee for time"
-
 _BOOK_NAMES = {"deposit": "locked", "bond": "locked", "reserved": "reserved_rewards"}
 _BOOK_NAMES |= {name: name for name in ("reward_pool", "forfeited_pool", "withdrawn", "external")}
 _MIN_OUTAGE_S = 0.6  # A leader cannot distinguish a shorter one from a delayed heartbeat.
@@ -50,21 +48,36 @@ class Checker(LedgerChecker):
         self._check_replica_order()
         self._check_requests()
         self._check_real_windows()
-        if self.is_server_only:
-            self._check_time_fees()
+        self._check_submissions()
         return self
 
     @property
     def is_server_only(self) -> bool:
         return bool(self._records["server_faults_only"])
 
-    def _check_time_fees(self) -> None:
-        """Only the minimum fee of a refusal is not for time: it follows from the gate's verdict."""
-        for event in (event for entry in self._entries for event in entry["events"]):
-            if event["type"] == "turn_closed":
-                terms = self._turns[event["turn_id"]]["terms"]
-                max_fee = terms["withdrawal_fee"] if event["reason_code"] == "refused" else 0
-                self._check(TIME_FEE_CHECK, event["forfeited"] <= max_fee, event)
+    def _check_submissions(self) -> None:
+        """Check the refusals of scripted submissions, and count their races for the coverage."""
+        requests = {item["request_id"]: item for item in self._records["submission"]}
+        turn_ids, leader_ids = defaultdict(set), defaultdict(set)  # By parent version.
+        for item in self._records["exchange"]:
+            if request := requests.get(item.get("request_id")):
+                parent_version, code = request["parent_version"], item["body"].get("code")
+                self.coverage[f"submission {code or item['status']}"] += 1
+                turn_ids[parent_version].add(request["turn_id"])
+                if item["status"] == 200 or code == "outcome_unknown":
+                    leader_ids[parent_version].add(item["replica_id"])
+                if code == "stale_parent":
+                    has_child = self._child_indexes.get(parent_version, math.inf) <= item["index"]
+                    self._check("2: only a parent with a child is stale", has_child, item)
+        for parent_version, ids in turn_ids.items():
+            if len(ids) > 1:
+                turns = [self._turns[turn_id] for turn_id in ids]
+                self.coverage["race"] += 1
+                self.coverage["race across a leader change"] += len(leader_ids[parent_version]) > 1
+                self.coverage["race with a revert"] += all(
+                    turn.get("closed_index") == self._child_indexes.get(parent_version, 0)
+                    for turn in turns
+                )
 
     def _check_reply(self, reply: Json, entry: Json) -> None:
         self._check("3: a reply is of this ledger", reply["hash"] == entry["hash"], reply)

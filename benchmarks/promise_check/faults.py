@@ -36,7 +36,8 @@ _SERVER_SERIES = [series for series in _SERIES if series[1] != CONTRIBUTORS] + _
 _SUSTAINED_FAULT_S = 25
 _SUSTAINED_RATE_BYTES_PER_S = 20_000
 _RECOVERY_S = 3  # Between separate faults, so that the next one meets new turns.
-_MIN_DEGRADATION_S = 5  # Longer than the lease and the slack.
+_MIN_DEGRADATION_S = 5  # Longer than the lease and the slot.
+_LEADER_PARTITION_S = 3  # Longer than an election.
 
 
 class FaultInjector:
@@ -45,6 +46,7 @@ class FaultInjector:
         self._supervisor = supervisor
         self._network = supervisor.network
         self._seed = seed
+        self._tasks: list[asyncio.Task[None]] = []
 
     async def inject_while(self, is_enabled: Callable[[], bool]) -> None:
         """A series has coprime numbers of kinds and counts, so it visits every pair in turn."""
@@ -58,8 +60,15 @@ class FaultInjector:
                     names = generator.sample(candidates, counts[period_index % len(counts)])
                     group.create_task(self._inject_fault(kind, names, generator, is_enabled))
 
+    async def start_leader_partition(self, name: str) -> None:
+        """Block the links to replica `name`, and return while the old leader still proposes."""
+        leader, *followers = await self._list_replicas_from_leader()
+        sources = followers if name == leader else [leader]
+        links = [self._network.links[source, name] for source in sources]
+        self._tasks.append(asyncio.create_task(_block_temporarily(links, _LEADER_PARTITION_S)))
+
     async def inject_separate_link_faults(self) -> None:
-        """Overlapping faults excuse each other's fees, so each kind also occurs alone."""
+        """Overlapping faults can mask each other, so each kind also occurs alone."""
         generator = random.Random(self._seed)
         for kinds, _, counts in _LINK_SERIES:
             for kind, selection in itertools.product(
@@ -70,7 +79,7 @@ class FaultInjector:
                 await asyncio.sleep(_RECOVERY_S)
 
     async def inject_sustained_link_faults(self) -> None:
-        """Each fault outlasts several deadlines, and lets polls pass but no segment in time."""
+        """Each fault outlasts several turn timeouts, and lets polls pass but no segment in time."""
         for selection in (slice(1), slice(1, 3)):
             names = (await self._list_replicas_from_leader())[selection]
             rates = [self._network.links[PUBLIC_SOURCE, name].rates_bytes_per_s for name in names]

@@ -23,6 +23,7 @@ class Host:
         self._phase = phases[0]
         self._handlers = {
             "start": self._start_server,
+            "partition_leader": injector.start_leader_partition,
             "contribute": self._start_contributor,
             "separate_link_faults": lambda _: injector.inject_separate_link_faults(),
             "pause_majority": lambda name: supervisor.pause_node(name, _MAJORITY_OUTAGE_S),

@@ -16,6 +16,8 @@ from nacl.signing import VerifyKey
 Json = dict[str, Any]
 
 _NEXT_RELEASE_REWARD = 1  # For any positive score.
+# The deposit's delay and the account's deferral in turn durations, by consecutive failures.
+_DEFERRAL_FACTORS = {2: (1, 4), 3: (2, 16), 4: (4, 64), 5: (8, 256), 6: (16, 1024)}
 
 
 def compute_request_id(message: Json) -> str:
@@ -68,9 +70,9 @@ class LedgerChecker:
         self._applied_indexes: dict[str, int] = {}
         self._redeemed_serials: set[str] = set()
         self._last_dropout_index = 0
-        self._refusals: list[tuple[int, str]] = []  # Since the last acceptance, with the account.
-        self._refusal_counts: Counter[str] = Counter()  # Consecutive ones, by account.
-        self._verdicts: list[tuple[int, str | None]] = []  # With the account of a counted refusal.
+        self._child_indexes: dict[int, int] = {}  # Of the entry that gave each version its child.
+        self._failure_counts: Counter[str] = Counter()  # Consecutive ones, by account.
+        self._release_times_ms: dict[int, int] = {}  # Of the deferred turns.
 
     def _check(self, name: str, condition: object, detail: object) -> None:
         self.check_counts[name] += 1
@@ -106,6 +108,8 @@ class LedgerChecker:
         if any(event.get("restored_version") is not None for event in entry["events"]):
             older = [n for n in self._pending_ids if self._turns[n]["assigned_index"] < index]
             self._check("2: a revert voids the pipeline", not older, index)
+        is_late = any(item <= entry["time_ms"] for item in self._release_times_ms.values())
+        self._check("a deferred deposit does not return late", not is_late, index)
         is_undone = self._lineages[-1].isdisjoint(self._upheld_ids)
         is_undone &= all(self._turns[n].get("outcome") == "overturned" for n in self._upheld_ids)
         self._check("4: an upheld challenge undoes its turn", is_undone, index)
@@ -137,8 +141,9 @@ class LedgerChecker:
                 is_valid &= self._is_signed("voucher", request["voucher"], "operator")
                 self._redeemed_serials.add(voucher["serial"])
                 self._expected_transfers["external", signer] += voucher["amount"] * is_valid
-            case "refund_fee":
-                role = "replica"
+            case "submit_turn":
+                signed = (signer, request["parent_version"], request["parent_hash"])
+                self._turns[request["turn_id"]]["signed"] = signed
             case "report_gate" | "report_audit":
                 role = "validator"
                 self._turns[request["turn_id"]][request["type"]] = request
@@ -157,66 +162,69 @@ class LedgerChecker:
                 turn |= self._labels.get(turn_id, {})
                 self._turns[turn_id] = event | turn | {"challenge_count": 0}
                 self._pending_ids.append(turn_id)
+                depth = self._terms["pipeline_depth"]
+                has_room = len(self._pending_ids) <= (5 * depth if depth > 1 else 1)
+                self._check("the members are limited", has_room, event)
                 transfers = self._expected_transfers
                 transfers[event["account_id"], f"deposit:{turn_id}"] += self._terms["deposit"]
                 transfers["reward_pool", f"reserved:{turn_id}"] += self._terms["max_reward"]
             case "role_changed":
-                turn |= event | {"promoted_ms": entry["time_ms"]}
-            case "turn_disrupted":
-                turn["is_disrupted"] = True
+                turn["parent_version"] = event["parent_version"]
             case "turn_submitted":
-                is_holder = self._pending_ids[:1] == [turn_id] and "submission" not in turn
-                is_timely = is_holder and entry["time_ms"] <= turn["deadline_ms"]
-                self._check("2: only the holder submits, by the deadline", is_timely, event)
-                turn["submission"] = event | {"time_ms": entry["time_ms"]}
+                self._check_submission(event, turn)
+            case "turn_deferred":
+                self._check_failure(event, entry, turn)
+                self._release_times_ms[turn_id] = event["deferral"]["release_ms"]
+                reserve = turn["terms"]["max_reward"]
+                self._expected_transfers[f"reserved:{turn_id}", "reward_pool"] += reserve
             case "version_accepted":
                 self._check_version(event, entry, turn)
             case "turn_closed":
                 self._check_settlement(event, entry, turn)
-            case "fee_refunded":
-                is_valid = turn.pop("fee", 0) == event["amount"] and "submission" not in turn
-                self._check("5: an abandoned turn pays its fee", is_valid, event)
-                deposit, transfers = f"deposit:{turn_id}", self._expected_transfers
-                transfers["forfeited_pool", deposit] += event["amount"]
-                transfers[deposit, turn["account_id"]] += event["amount"]
             case _:
                 self._apply_review_event(event, entry, turn)
-        is_refused = event["type"] == "turn_refused"
-        values = event["suspicion"]["finding"].get("values", {}) if is_refused else {}
-        if "is_inconclusive" in values:
-            turn["is_waived"] = True
-        is_judged = "is_inconclusive" not in values or "is_near_limit" in values
-        if turn and is_judged and event["type"] in ("version_accepted", "turn_refused"):
-            self._record_verdict(turn, is_refused=is_refused)
-        is_verdict = event["type"] in ("version_accepted", "turn_refused", "turn_closed")
-        if is_verdict and turn_id in self._pending_ids:
+        exit_types = ("version_accepted", "turn_refused", "turn_deferred", "turn_closed")
+        if event["type"] in exit_types and turn_id in self._pending_ids:
             if len(self._pending_ids) >= self._terms["pipeline_depth"]:
                 is_revert = event.get("reason_code") == "parent_reverted"
                 verdict = "revert" if is_revert else event.get("outcome", event["type"])
                 self.coverage[f"full pipeline: {verdict}"] += 1
             self._pending_ids.remove(turn_id)
 
-    def _record_verdict(self, turn: Json, *, is_refused: bool) -> None:
-        """Follow docs/stalls.md: many refusals of several accounts waive the minimum fee."""
-        turn_id, account_id, counts = turn["turn_id"], turn["account_id"], self._refusal_counts
-        counts[account_id] = counts[account_id] + 1 if is_refused else 0
-        is_counted = 1 <= counts[account_id] <= 3
-        self._verdicts.append((turn_id, account_id if is_counted else None))
-        charged = [] if "is_waived" in turn else [(turn_id, account_id)]  # Unless inconclusive.
-        refusals = self._refusals + charged if is_refused else []
-        self._refusals = [(key, item) for key, item in refusals if key > turn_id - 512]
-        totals = Counter(item for _, item in self._refusals)
-        if sum(min(total, 6) for total in totals.values()) >= 12:
-            turn["is_waived"] = True
-        ids = [item for key, item in self._verdicts[-128:] if item and key > turn_id - 512]
-        if is_counted and len(ids) >= 32 and len(set(ids)) >= 3:
-            turn["is_waived"] = True
+    def _check_submission(self, event: Json, turn: Json) -> None:
+        expected = (turn["account_id"], len(self._weights_hashes) - 1, self._weights_hashes[-1])
+        self._check("2: a submission signs the head", turn.get("signed") == expected, event)
+        is_first = not any("submission" in self._turns[item] for item in self._pending_ids)
+        is_member = turn["turn_id"] in self._pending_ids
+        self._check("2: one member submits at a time", is_first and is_member, event)
+        turn["submission"] = event
+
+    def _check_failure(self, event: Json, entry: Json, turn: Json) -> None:
+        """`event` abandons or defers `turn`. Follow the table in docs/pipeline.md."""
+        self._failure_counts[turn["account_id"]] += 1
+        failure_count = min(self._failure_counts[turn["account_id"]], max(_DEFERRAL_FACTORS))
+        expected = [
+            entry["time_ms"] + factor * turn["terms"]["turn_duration_ms"]
+            for factor in _DEFERRAL_FACTORS.get(failure_count, ())
+        ]
+        failure = event.get("deferral", event)
+        actual = [failure[name] for name in ("release_ms", "end_ms") if name in failure]
+        self._check("repeated failures cost the stated time", actual == expected, (expected, event))
+        author = "scripted" if turn["account_id"] in self.scripted_ids else "honest"
+        self.coverage[f"{author} failure_count={failure_count}"] += 1
+        self.coverage[f"{author} failure: {failure['reasons'][0]['code']}"] += 1
+        if failure["reasons"][0]["code"] == "no_heartbeat":
+            is_overlapping = turn["assigned_index"] < self._last_dropout_index
+            self.coverage["overlapping dropouts"] += is_overlapping
+            self._last_dropout_index = entry["index"]
 
     def _apply_review_event(self, event: Json, entry: Json, turn: Json) -> None:
         transfers = self._expected_transfers
         match event["type"]:
-            case "turn_refused" | "challenge_supported":
-                turn[f"suspicion {event.get('challenge_id')}"] = event["suspicion"]
+            case "turn_refused":
+                turn["is_refused"] = True
+            case "challenge_supported":
+                turn[f"suspicion {event['challenge_id']}"] = event["suspicion"]
             case "confirmation_reported":
                 suspicion = turn[f"suspicion {event['challenge_id']}"]
                 is_other = event["validator_index"] != suspicion["validator_index"]
@@ -243,10 +251,10 @@ class LedgerChecker:
         is_child = (event["parent_version"], event["version"]) == (head, head + 1)
         self._check("2: one child of the head", is_child, event)
         if turn:
-            is_holder = self._pending_ids[:1] == [turn["turn_id"]] and "report_gate" in turn
-            self._check(
-                "2: trained on the head", is_holder and turn["parent_version"] == head, event
-            )
+            is_member = turn["turn_id"] in self._pending_ids and "report_gate" in turn
+            is_current = is_member and turn["parent_version"] == head
+            self._check("2: trained on the head", is_current, event)
+            self._failure_counts[turn["account_id"]] = 0
             is_valid = turn.get("behavior") not in ("wrong_hash", "harm")
             is_valid &= turn.get("loss_rise", 0) <= self._max_loss_rise
             self._check("no invalid or harmful turn is accepted", is_valid, event)
@@ -260,6 +268,7 @@ class LedgerChecker:
             self._lineages.append(self._lineages[event["restored_version"]])
         self._check("2: weights are those submitted", event["weights_hash"] == expected_hash, event)
         self.coverage["version" if turn else "revert"] += 1
+        self._child_indexes[head] = entry["index"]
         self._weights_hashes.append(event["weights_hash"])
 
     def _check_settlement(self, event: Json, entry: Json, turn: Json) -> None:
@@ -268,17 +277,21 @@ class LedgerChecker:
         turn_id, account_id, terms = turn["turn_id"], turn["account_id"], turn["terms"]
         reward, forfeited, transfers = event["reward"], event["forfeited"], self._expected_transfers
         transfers[f"reserved:{turn_id}", account_id] += reward
-        transfers[f"reserved:{turn_id}", "reward_pool"] += terms["max_reward"] - reward
+        if (release_ms := self._release_times_ms.pop(turn_id, None)) is not None:
+            is_due = entry["time_ms"] >= release_ms or event["reason_code"] == "network_closed"
+            self._check("a deferred deposit does not return early", is_due, event)
+        else:
+            transfers[f"reserved:{turn_id}", "reward_pool"] += terms["max_reward"] - reward
+            self._failure_counts[account_id] += event["outcome"] == "rejected"
+            if event["outcome"] == "abandoned":
+                self._check_failure(event, entry, turn)
         transfers[f"deposit:{turn_id}", "forfeited_pool"] += forfeited
         transfers[f"deposit:{turn_id}", account_id] += terms["deposit"] - forfeited
         is_honest = account_id not in self.scripted_ids
         author = "honest" if is_honest else turn.get("behavior", "scripted")
         self.coverage[f"{author} {event['outcome']}: {event['reason_code']}"] += 1
-        if any(reason["code"] == "no_heartbeat" for reason in event["reasons"]):
-            self.coverage["overlapping dropouts"] += (
-                turn["assigned_index"] < self._last_dropout_index
-            )
-            self._last_dropout_index = entry["index"]
+        if author in ("honest", "race"):
+            self._check("no honest turn loses a credit", not forfeited, event)
         if author == "wrong_hash" and "report_gate" in turn:
             self._check("5: a wrong hash is rejected", event["outcome"] == "rejected", event)
         if event["outcome"] == "paid":
@@ -286,14 +299,12 @@ class LedgerChecker:
         elif event["outcome"] == "voided":
             self._check("a void costs nothing", not reward and not forfeited, event)
         elif event["outcome"] == "abandoned":
-            fees, turn["fee"] = self._list_valid_fees(turn, entry["time_ms"]), forfeited
-            is_valid = forfeited in fees and not reward and "accepted_index" not in turn
-            self._check("5: an abandoned turn pays its fee", is_valid, (fees, event))
+            is_free = not (forfeited or reward) and "accepted_index" not in turn
+            self._check("5: an abandoned turn costs nothing", is_free, event)
         else:
             is_forfeited = (reward, forfeited) == (0, terms["deposit"])
             self._check("5: a rejection forfeits", is_forfeited, event)
-            self._check("no honest turn is rejected", not is_honest, event)
-            if event["outcome"] == "overturned" or "suspicion None" in turn:
+            if event["outcome"] == "overturned" or "is_refused" in turn:
                 self._check("no forfeit rests on one test", turn.get("is_confirmed"), event)
 
     def _check_payment(self, event: Json, entry: Json, turn: Json) -> None:
@@ -309,15 +320,3 @@ class LedgerChecker:
         self.coverage["paid across the upgrade"] += terms != self._terms
         is_valid = event["reward"] in rewards and not event["forfeited"]
         self._check("4: pay follows the rules of the assignment", is_valid, (rewards, event))
-
-    def _list_valid_fees(self, turn: Json, time_ms: int) -> list[int]:
-        """Follow docs/pipeline.md. Without a successor, the fee also depends on the tickets."""
-        min_fee = 0 if "is_waived" in turn else turn["terms"]["withdrawal_fee"]
-        if "promoted_ms" not in turn or "is_disrupted" in turn:
-            return [min_fee]
-        start_ms, deadline_ms = turn["promoted_ms"], turn["deadline_ms"]
-        if "submission" in turn:
-            start_ms, time_ms = (turn["due_ms"] + deadline_ms) // 2, turn["submission"]["time_ms"]
-        held_ms = min(time_ms, deadline_ms) - start_ms
-        fee = max(turn["terms"]["expiry_fee"] * held_ms // (deadline_ms - start_ms), min_fee)
-        return [fee] if set(self._pending_ids) - {turn["turn_id"]} else [min_fee, fee]

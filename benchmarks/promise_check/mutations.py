@@ -15,15 +15,25 @@ def list_undetected_mutations(records: list[Json]) -> list[str]:
         item
         for index, item in enumerate(records)
         if item["kind"] != "assertion"
-        and ("path" not in item or "/blobs/" in item["path"] or index % _SAMPLING_INTERVAL == 0)
+        and (
+            "path" not in item
+            or "/blobs/" in item["path"]
+            or _is_stale_reply(item)
+            or index % _SAMPLING_INTERVAL == 0
+        )
     ]
     baseline = Checker(records, scripted_ids).check_history()
-    undetected = set(baseline.check_counts) - set(baseline.violations)
-    for name, item, changes in _list_mutations(records):
+    mutations = _list_mutations(records)
+    undetected = set(baseline.check_counts) - {name for name, _, _ in mutations}
+    for name, item, changes in mutations:
         with patch.dict(item, changes):
-            if name in Checker(records, scripted_ids).check_history().violations:
-                undetected.discard(name)
+            if name not in Checker(records, scripted_ids).check_history().violations:
+                undetected.add(name)
     return sorted(undetected)
+
+
+def _is_stale_reply(record: Json) -> bool:
+    return record.get("path") == "/v1/requests" and record["body"].get("code") == "stale_parent"
 
 
 def _list_mutations(records: list[Json]) -> list[tuple[str, Json, Json]]:
@@ -50,6 +60,11 @@ def _list_mutations(records: list[Json]) -> list[tuple[str, Json, Json]]:
     support = find_last(type="challenge_supported", challenge_id=upheld["challenge_id"])
     last_request = find_last(type="request_applied")
     first_request = next(item for item in items if item.get("type") == "request_applied")
+    deferral = next(item["deferral"] for item in items if item.get("type") == "turn_deferred")
+    stale_reply, genesis = (
+        next(filter(_is_stale_reply, records)),
+        entries[0]["events"][0]["genesis"],
+    )
     return [
         ("1: no observed entry is lost", head, {"index": 10**9}),
         ("1: receipts are kept", *alter_body("/v1/requests", ledger_index=1)),
@@ -62,10 +77,21 @@ def _list_mutations(records: list[Json]) -> list[tuple[str, Json, Json]]:
             {"parent_version": -1},
         ),
         (
-            "2: only the holder submits, by the deadline",
-            find_last(type="role_changed", turn_id=paid["turn_id"]),
-            {"deadline_ms": 0},
+            "2: a submission signs the head",
+            find_last(type="turn_assigned", turn_id=paid["turn_id"]),
+            {"account_id": ""},
         ),
+        (
+            "2: a submission signs the head",
+            find_last(type="version_accepted", version=version["parent_version"]),
+            {"weights_hash": ""},
+        ),
+        (
+            "2: one member submits at a time",
+            find_last(type="role_changed", turn_id=paid["turn_id"]),
+            find_last(type="turn_submitted", turn_id=paid["turn_id"]),
+        ),
+        ("2: only a parent with a child is stale", stale_reply, {"index": 1}),
         ("2: a revert voids the pipeline", find_last(reason_code="parent_reverted"), {"type": ""}),
         ("3: a replica is monotonic", head, {"index": 1}),
         ("3: reads are monotonic", head, {"min_index": 10**9}),
@@ -97,11 +123,15 @@ def _list_mutations(records: list[Json]) -> list[tuple[str, Json, Json]]:
         ),
         ("5: a rejection forfeits", rejection, {"forfeited": 0}),
         ("5: a wrong hash is rejected", rejection, {"outcome": "voided"}),
-        ("5: an abandoned turn pays its fee", find_last(outcome="abandoned"), {"forfeited": 101}),
+        ("5: an abandoned turn costs nothing", find_last(outcome="abandoned"), {"forfeited": 1}),
         ("5: every transfer has a cause", find_last(destination="withdrawn"), {"amount": 10}),
         ("5: no negative term", find_last(source="reward_pool"), {"amount": 10**9}),
         ("5: books", *alter_body("/v1/status", books={})),
         ("5: balances", *alter_body("/v1/accounts/", balance=-1)),
+        ("the members are limited", genesis["parameters"], {"pipeline_depth": 1}),
+        ("repeated failures cost the stated time", deferral, {"end_ms": deferral["end_ms"] + 1}),
+        ("a deferred deposit does not return early", deferral, {"release_ms": 10**12}),
+        ("a deferred deposit does not return late", deferral, {"release_ms": 0}),
         ("hash chain", paid, {"reasons": []}),
         ("signatures", find_entry(first_request)["commands"][0], {"signature": "00" * 64}),
         ("a head is signed", *alter_body("/v1/head", time_ms=-1)),
@@ -111,7 +141,7 @@ def _list_mutations(records: list[Json]) -> list[tuple[str, Json, Json]]:
         ("another validator confirms", confirmation, support["suspicion"]),
         ("no forfeit rests on one test", confirmation, {"finding": None}),
         (
-            "no honest turn is rejected",
+            "no honest turn loses a credit",
             find_last(type="turn_assigned", turn_id=rejection["turn_id"]),
             {"account_id": ""},
         ),

@@ -7,7 +7,7 @@ import logging
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterable
 
-from benchmarks.promise_check import actors
+from benchmarks.promise_check import actors, members
 from benchmarks.promise_check.ledger_checker import Json
 from benchmarks.promise_check.network import CONTRIBUTORS, Network
 from benchmarks.promise_check.phases import Phase
@@ -15,7 +15,8 @@ from benchmarks.promise_check.recorder import Client, Recorder, compute_weights_
 from benchmarks.promise_check.server import ObserverServer
 
 _MIN_HEAD_FOR_ARCHIVE = 128 + 320
-_LONG_LEASE_MS = 8000  # Half of it, which always excuses a turn, exceeds each repeated outage.
+_LONG_LEASE_MS = 8000  # It exceeds each repeated outage.
+_STAGED_RACE_TIMEOUT_S = 10
 _MIN_REMAINING_WINDOW_MS = 2000
 
 _logger = logging.getLogger(__name__)
@@ -33,7 +34,6 @@ class Observer:
         self._invite = invite
         self._batches: list[list[Json]] = []
         self._archived_count = 0
-        self._scripted_ids: set[str] = set()
 
     @property
     def recorder(self) -> Recorder:
@@ -44,6 +44,7 @@ class Observer:
         async with server.listen(self._url):
             await server.run_phase("start")
             await self.network.run_command("network", "fund")
+            await asyncio.wait_for(self._stage_races(), 300)
             await self.network.run_command("mirror", "set", f"{self._url}/mirror")
             async with self._run_load(is_healed := asyncio.Event()):
                 await self.wait_for_versions(4)
@@ -69,7 +70,7 @@ class Observer:
                 await self.collect_and_stop()
 
     async def run_server_faults(self, fault_seconds: float) -> None:
-        """No contributor fails during a turn, so the checker allows no fee for time."""
+        """Every contributor is honest, and only the servers and their links fail."""
         server = self._server
         self.recorder.write_record("server_faults_only")
         async with server.listen(self._url):
@@ -91,11 +92,32 @@ class Observer:
             await server.run_phase("stop")
             await self.collect_and_stop()
 
+    async def _create_members(self, count: int) -> list[members.ScriptedMember]:
+        tokens = await self.network.create_vouchers(10**5, 1000)
+        recipe_record = await self.client.fetch_json("/v1/recipes/0")
+        data_path = self.network.write_dataset("scripted", 3, 500_000)
+        arguments = (self.recorder, tokens, data_path, recipe_record)
+        return [members.ScriptedMember(*arguments) for _ in range(count)]
+
+    async def _stage_races(self) -> None:
+        """Without other members, the head stays the parent of both submissions."""
+        rivals = await self._create_members(2)
+        for inject_fault in (
+            None,
+            lambda: self._server.run_phase("partition_leader"),
+            self._revert_head,
+        ):
+            while not await members.run_race(rivals, _STAGED_RACE_TIMEOUT_S, inject_fault):
+                _logger.info("A member had no result, so the race is repeated")
+
+    async def _revert_head(self) -> None:
+        await self._revert_version([(await self.client.fetch_json("/v1/head"))["version"]])
+
     def _has_new_honest_window(self, status: Json) -> bool:
         return any(
             (turn["window_end_ms"] or 0) > status["time_ms"] + _MIN_REMAINING_WINDOW_MS
             for turn in status["open_turns"]
-            if turn["account_id"] not in self._scripted_ids
+            if turn["account_id"] not in self.recorder.scripted_ids
         )
 
     async def _upgrade_under_faults(self, fault_seconds: float, is_healed: asyncio.Event) -> None:
@@ -122,7 +144,7 @@ class Observer:
         def has_every_author(status: Json) -> bool:
             turns = [turn for turn in status["open_turns"] if turn["assigned_ms"] > start_ms]
             account_ids.update(turn["account_id"] for turn in turns if turn["version"])
-            return len(account_ids - self._scripted_ids) == len(CONTRIBUTORS)
+            return len(account_ids - self.recorder.scripted_ids) == len(CONTRIBUTORS)
 
         await self.wait_for_status(has_every_author)
 
@@ -157,25 +179,20 @@ class Observer:
 
     @contextlib.asynccontextmanager
     async def _run_load(self, is_finished: asyncio.Event) -> AsyncIterator[None]:
-        """`is_finished` ends only the scripted holders, which slow the chain down."""
+        """`is_finished` ends only the scripted members, which slow the chain down."""
         network, recorder = self.network, self.recorder
         await self._server.run_phase("contribute")
         dropout_tokens = await network.create_vouchers(400, 1000)
         await asyncio.wait_for(actors.cause_overlapping_dropouts(recorder, dropout_tokens), 300)
-        clients = [Client(recorder) for _ in range(10)]
-        for client, token in zip(clients, await network.create_vouchers(10**5, 10), strict=True):
+        clients = [Client(recorder) for _ in range(7)]
+        for client, token in zip(clients, await network.create_vouchers(10**5, 7), strict=True):
             await client.send_with_retries("/v1/requests", client.sign_redemption(token))
         account_ids, replica_ids = [item.account_id for item in clients], list(recorder.replica_ids)
-        self._scripted_ids.update(account_ids)
         loops = [actors.run_challenger(clients.pop()), actors.run_downloader(Client(recorder))]
         loops.append(actors.run_registrations(recorder, await network.create_vouchers(400, 5000)))
-        recipe_record = await self.client.fetch_json("/v1/recipes/0")
-        data_path = network.write_dataset("scripted", 3, 500_000)
-        holders = {
-            index: actors.ScriptedHolder(clients.pop(), data_path, recipe_record)
-            for index in (0, 2, 5)
-        }
-        loops += [holder.run_turns(index, is_finished) for index, holder in holders.items()]
+        scripted = await self._create_members(5)
+        loops += [scripted.pop().run_turns(index, is_finished) for index in (0, 2, 5)]
+        loops.append(members.run_races(scripted, is_finished))
         loops.append(actors.run_dropouts(recorder, dropout_tokens, is_finished))
         loops += map(actors.run_writer, clients)
         for replica_id in replica_ids:
@@ -193,7 +210,7 @@ class Observer:
         while not is_finished.is_set():
             await asyncio.sleep(8)
             await self.export_payouts()
-            await self._revert_version([(await self.client.fetch_json("/v1/head"))["version"]])
+            await self._revert_head()
 
     async def _revert_version(self, candidates: Iterable[int]) -> bool:
         """Revert the first candidate that is in the lineage."""

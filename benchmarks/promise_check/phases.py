@@ -14,6 +14,7 @@ class Phase(NamedTuple):
 
 PHASES = [
     Phase("start", SERVERS),
+    Phase("partition_leader", REPLICAS),
     Phase("contribute", CONTRIBUTORS),
     Phase("pause_majority", REPLICAS[:3]),
     Phase("faults", NODES),

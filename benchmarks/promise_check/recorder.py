@@ -50,6 +50,7 @@ class Recorder:
         self.ssl_context = ssl.create_default_context(cadata=self.invite["ca_pem"])
         self.replica_ids = range(len(self.invite["urls"]))
         self.session = session
+        self.scripted_ids: set[str] = set()  # The accounts of its clients.
         self._file = file
 
     def write_record(self, kind: str, **fields: Any) -> None:
@@ -68,6 +69,7 @@ class Client:
         self.recorder = recorder
         self._key = SigningKey.generate()
         self.account_id = bytes(self._key.verify_key).hex()
+        recorder.scripted_ids.add(self.account_id)
         self._is_monotonic = is_monotonic
         self._index, self._checkpoint = 0, None
         self._leader_id = 0

@@ -72,7 +72,7 @@ class Supervisor:
                     await asyncio.sleep(0.1)
 
     async def restart_exited_nodes(self) -> None:
-        """Only repeated fees stop a contributor, and only a corrupted snapshot stops a server."""
+        """Only repeated refusals stop a contributor, and only a corrupted snapshot a server."""
         while True:
             await asyncio.sleep(0.2)
             for name in self.locks:

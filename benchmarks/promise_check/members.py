@@ -1,0 +1,233 @@
+"""Members that cheat, stall, ignore their slot, or submit on one parent at the same time."""
+
+import asyncio
+import contextlib
+import itertools
+import random
+import tempfile
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+
+import numpy as np
+from blake3 import blake3
+
+from benchmarks.promise_check.actors import CLIENT_VERSION, Device
+from benchmarks.promise_check.ledger_checker import Json, compute_request_id
+from benchmarks.promise_check.network import TASK_OPTIONS
+from benchmarks.promise_check.recorder import Client, Recorder
+from mirelay.simulation.strategies.backdoor import create_trigger, train_with_backdoor
+from mirelay.simulation.strategies.strategy import StrategyContext
+from mirelay.simulation.strategies.training import train_weights
+from mirelay.tasks.recipe import decode_recipe
+from mirelay.tasks.registry import load_task
+from mirelay.tasks.runner import ModelRunner
+from mirelay.validation.calibration import decode_calibration
+from mirelay.weights.segment import encode_turn
+from mirelay.weights.snapshot import load_weights
+
+_BEHAVIORS = (
+    *("backdoor", "noise", "past_lease", "ignore_slot", "backdoor"),
+    *("wrong_hash", "past_slot", "harm", "stall"),
+)
+_ASSIGNMENT_TIMEOUT_S = 20  # A longer deferral makes the member take a new account.
+_PENDING_STATES = ("training", "submitted")
+_RACE_TIMEOUT_S = 2
+_RACE_INTERVAL_S = 10
+
+Action = Callable[[], Awaitable[object]]
+
+
+class ScriptedMember(Device):
+    """It uses Mirelay's training and codec to produce segments, and nothing else."""
+
+    def __init__(
+        self, recorder: Recorder, tokens: list[str], data_path: Path, recipe_record: Json
+    ) -> None:
+        super().__init__(Client(recorder))
+        self._tokens = tokens
+        self._recipe_record = recipe_record
+        self._runner = ModelRunner(load_task("synthetic-images", TASK_OPTIONS))
+        self._dataset = self._runner.task.load_dataset(data_path)
+        self._is_registered = False
+        self._reply: Json = {}  # Of the last successful poll.
+        self._progress = 0
+
+    async def run_turns(self, first_index: int, is_finished: asyncio.Event) -> None:
+        behaviors = itertools.islice(itertools.cycle(_BEHAVIORS), first_index, None)
+        while not is_finished.is_set():
+            await self.run_turn(next(behaviors))
+            await asyncio.sleep(random.uniform(2, 6))
+
+    async def run_turn(self, behavior: str, wait_for_rival: Action | None = None) -> None:
+        """`wait_for_rival` runs between the first upload and its submission."""
+        turn_id = await self._wait_for_assignment()
+        client, blobs, messages = self._client, [], []
+        async with asyncio.TaskGroup() as group:
+            polling = group.create_task(self._poll_during_turn(turn_id))
+            context = await self._fetch_context(turn_id, self._reply["head_version"])
+            delta = await asyncio.to_thread(self._train_delta, behavior, context)
+            self._progress = 1
+            while not polling.done():
+                needs_slot = behavior not in ("race", "ignore_slot")
+                if behavior == "stall" or (needs_slot and self._reply["slot"] == "none"):
+                    await asyncio.sleep(0.02)
+                    continue
+                request = await self._upload_delta(behavior, turn_id, delta)
+                if wait_for_rival and not blobs:
+                    await wait_for_rival()
+                elif behavior == "past_lease":
+                    polling.cancel()
+                    await asyncio.sleep(random.uniform(2.9, 3.3))
+                elif behavior == "past_slot" and not blobs:
+                    await asyncio.sleep(random.uniform(0.7, 1.3))
+                blobs += request["segments"]
+                message, code = await self._submit_request(behavior, request)
+                messages.append(message)
+                if behavior == "past_lease" or code not in ("stale_parent", "segment_missing"):
+                    break
+            polling.cancel()
+        while (await client.fetch_json(f"/v1/turns/{turn_id}"))["state"] in _PENDING_STATES:  # noqa: ASYNC110
+            await asyncio.sleep(0.1)
+        if behavior == "backdoor":
+            evidence = create_trigger(self._dataset, turn_id).encode()
+            await client.send_request(
+                "open_challenge", turn_id=turn_id, max_bond=3200, evidence=evidence
+            )
+        for message in messages:  # Delayed copies.
+            await client.send_with_retries("/v1/requests", message)
+        for blob in blobs:
+            await client.send_with_retries(f"/v1/blobs/{blob['hash']}")
+
+    async def _wait_for_assignment(self) -> int:
+        while True:
+            client, reply = self._client, {"state": "idle"}
+            if not self._is_registered:
+                redemption = client.sign_redemption(self._tokens.pop())
+                await client.send_with_retries("/v1/requests", redemption)
+                self._is_registered = True
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_ASSIGNMENT_TIMEOUT_S):
+                    while not (turn := reply.get("turn")):
+                        if reply.get("state") == "idle":
+                            await client.send_request(
+                                "join_queue", max_deposit=400, client_version=CLIENT_VERSION
+                            )
+                        await asyncio.sleep(0.05)
+                        reply = await self._send_poll(reply.get("head_hash"), None)
+                self._reply, self._progress = reply, 0
+                return turn["turn_id"]
+            self._client, self._is_registered = Client(client.recorder), False
+
+    async def _poll_during_turn(self, turn_id: int) -> None:
+        while (self._reply["turn"] or {}).get("turn_id") == turn_id:
+            await asyncio.sleep(0.05)
+            reply = await self._send_poll(self._reply["head_hash"], turn_id, self._progress)
+            if "state" in reply:
+                self._reply = reply
+
+    async def _upload_delta(self, behavior: str, turn_id: int, delta: np.ndarray) -> Json:
+        """Return the fields of the submission, whose parent is the head."""
+        client, version, parent_hash = (
+            self._client,
+            self._reply["head_version"],
+            self._reply["head_hash"],
+        )
+        context = await self._fetch_context(turn_id, version)
+        segment, weights_hash, loss_rise = await asyncio.to_thread(
+            self._encode_delta, context, parent_hash, delta
+        )
+        label = {"turn_id": turn_id, "behavior": behavior, "loss_rise": loss_rise}
+        client.recorder.write_record("label", **label)
+        blob = {"hash": blake3(segment).hexdigest(), "size_bytes": len(segment)}
+        fields = {"turn_id": turn_id, "parent_version": version}
+        declaration = client.sign_message("upload", fields | {"segment": blob})
+        await client.send_with_retries("/v1/segments?offset=0", declaration, segment)
+        fields["weights_hash"] = "0" * 64 if behavior == "wrong_hash" else weights_hash
+        return fields | {"parent_hash": parent_hash, "segments": [blob]}
+
+    async def _submit_request(self, behavior: str, request: Json) -> tuple[Json, str]:
+        """Repeat it while another member has the slot. Return the last message and its outcome."""
+        client, code = self._client, "slot_unavailable"
+        while code == "slot_unavailable":
+            message = client.sign_request("submit_turn", **request)
+            request_id = compute_request_id(message)
+            client.recorder.write_record("submission", request_id=request_id, **request)
+            body = (await client.send_with_retries("/v1/requests", message))["body"]
+            code = body.get("code", "submitted")
+            await asyncio.sleep(0.05)
+        client.recorder.write_record("fault", name=f"member {behavior}: {code}")
+        return message, code
+
+    async def _fetch_context(self, turn_id: int, version: int) -> StrategyContext:
+        reply = await self._client.send_with_retries(f"/v1/versions/{version}/weights")
+        return await asyncio.to_thread(self._create_context, turn_id, version, reply["content"])
+
+    def _create_context(self, turn_id: int, version: int, content: bytes) -> StrategyContext:
+        with tempfile.NamedTemporaryFile() as file:
+            Path(file.name).write_bytes(content)
+            parent = load_weights(Path(file.name))
+        return StrategyContext(
+            runner=self._runner,
+            recipe=decode_recipe(self._recipe_record["recipe_json"]),
+            calibration=decode_calibration(self._recipe_record["calibration_json"]),
+            recent_versions=[parent],
+            parent_version=version,
+            dataset=self._dataset,
+            indices=np.random.default_rng(turn_id).permutation(len(self._dataset)),
+            seed=turn_id,
+        )
+
+    def _train_delta(self, behavior: str, context: StrategyContext) -> np.ndarray:
+        [parent] = context.recent_versions
+        if behavior == "noise":
+            noise = context.create_random_generator().normal(0, 0.01, len(parent.parameters))
+            return noise.astype(np.float32)
+        if behavior == "backdoor":
+            weights = train_with_backdoor(context, context.seed)
+        elif behavior == "harm":
+            compute_losses = self._runner.task.compute_losses
+            weights = train_weights(
+                context, effort=0.4, loss_function=lambda *batch: -compute_losses(*batch)
+            )
+        else:
+            weights = train_weights(context)
+        return weights.parameters - parent.parameters
+
+    def _encode_delta(
+        self, context: StrategyContext, parent_hash: str, delta: np.ndarray
+    ) -> tuple[bytes, str, float]:
+        """Return the segment, the child's hash, and the rise in loss on unused examples."""
+        [parent], weights = context.recent_versions, context.add_delta(delta.copy())
+        [segment], child = encode_turn(parent, parent_hash, context.seed, weights, 2.25)
+        parent_loss, child_loss = (
+            self._runner.compute_losses(item, self._dataset, context.indices[-512:]).mean()
+            for item in (parent, child)
+        )
+        return segment, child.compute_hash(), float(child_loss - parent_loss)
+
+
+async def run_race(
+    members: list[ScriptedMember], timeout_s: float, inject_fault: Action | None = None
+) -> bool:
+    """`inject_fault` runs between the uploads and the submissions. Return whether all uploaded."""
+    barrier, has_started = asyncio.Barrier(len(members)), asyncio.Event()
+
+    async def wait_for_rival() -> None:
+        try:
+            arrival_index = await asyncio.wait_for(barrier.wait(), timeout_s)
+        except TimeoutError:
+            return
+        if arrival_index == 0:
+            if inject_fault:
+                await inject_fault()
+            has_started.set()
+        await has_started.wait()
+
+    await asyncio.gather(*(member.run_turn("race", wait_for_rival) for member in members))
+    return has_started.is_set()
+
+
+async def run_races(members: list[ScriptedMember], is_finished: asyncio.Event) -> None:
+    while not is_finished.is_set():
+        await run_race(members, _RACE_TIMEOUT_S)
+        await asyncio.sleep(_RACE_INTERVAL_S)
