@@ -28,6 +28,7 @@ from mirelay.replica.append_filter import AppendFilter
 from mirelay.replica.blobs.inventory import BlobInventory
 from mirelay.replica.core import ReplicaCore
 from mirelay.replica.disk.snapshot_codec import StoredTable
+from mirelay.replica.rules_support import RulesSupport
 from mirelay.scheduling import admission, slots
 from mirelay.scheduling.clock import LedgerClock
 from mirelay.scheduling.scheduler import Scheduler
@@ -217,6 +218,15 @@ def ignore_pipeline_depth():
     ]
 
 
+def upgrade_without_majority():
+    return [patch.object(RulesSupport, "has_majority_support", lambda self, rules_version: True)]
+
+
+def keep_missed_slots_exclusive():
+    """A staller then makes the members behind it miss their slots."""
+    return [patch.object(slots.SlotTable, "has_missed_slot", lambda self, turn_id: False)]
+
+
 def snapshot_inventory_names():
     """A snapshot takes its blob names from the inventory, which lacks unwritten entries."""
     get_applied_state = ReplicaCore.get_applied_state
@@ -332,6 +342,8 @@ MUTANTS = {
         keep_result_across_heads,
         skip_step_after_rebase,
         ignore_pipeline_depth,
+        upgrade_without_majority,
+        keep_missed_slots_exclusive,
         keep_released_blobs,
         ignore_peer_releases,
         release_every_name,

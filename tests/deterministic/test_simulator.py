@@ -43,6 +43,8 @@ EXPECTED_VIOLATIONS = {
     "keep_result_across_heads": "invalid_submission",
     "skip_step_after_rebase": "untrained_parent",
     "ignore_pipeline_depth": "wrong_transition",
+    "upgrade_without_majority": "early_upgrade",
+    "keep_missed_slots_exclusive": "starvation",
     "keep_released_blobs": "no_progress",
     "ignore_peer_releases": "no_progress",
     "release_every_name": "collected_blob",
@@ -53,6 +55,10 @@ EXPECTED_VIOLATIONS = {
     "ignore_restored_names": "unnamed_blob",
     "collect_restored_blobs": "collected_blob",
     "omit_snapshot_deletions": "wrong_snapshot",
+}
+MUTANT_SCHEDULES = {
+    "upgrade_without_majority": "rules_upgrade",
+    "keep_missed_slots_exclusive": "hostile_members",
 }
 # Tried first, only for speed. `python -m tests.deterministic.first_seeds` rewrites the file.
 FIRST_SEEDS_PATH = Path(__file__).with_name("first_seeds.json")
@@ -130,7 +136,11 @@ def find_detecting_seed(mutant):
     fault_name = "planned_stop" if MUTANTS[mutant] in HANDOVER_MUTANTS else None
     for seed in sorted(range(1000), key=lambda seed: seed != FIRST_SEEDS.get(mutant)):
         result = run_seed(
-            seed, mutant, has_frequent_snapshots=needs_snapshots, fault_name=fault_name
+            seed,
+            mutant,
+            has_frequent_snapshots=needs_snapshots,
+            fault_name=fault_name,
+            schedule=MUTANT_SCHEDULES.get(mutant),
         )
         if result.violation_kind == EXPECTED_VIOLATIONS[mutant]:
             return seed

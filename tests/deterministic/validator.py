@@ -24,6 +24,7 @@ class Validator(Client):
     def __init__(self, world, index):
         super().__init__(world, create_member(Role.VALIDATOR, index).public_key)
         self.is_reliable = True
+        self.refuses_every_turn = False
         self.resume_ms = 0
         self._index = index
         self._job_id = None
@@ -85,6 +86,7 @@ class Validator(Client):
         is_suspected = is_caught or (not self.is_reliable and random.random() < 0.04)
         if job.kind is JobKind.CHALLENGE:
             return commands.ReportChallenge(challenge_id, subject_hash, is_suspected, HARM)
+        is_suspected |= self.refuses_every_turn
         finding = random.choice([EXCESS_NORM, HARM]) if is_caught else HARM
         return commands.ReportGate(turn.turn_id, subject_hash, finding if is_suspected else None)
 

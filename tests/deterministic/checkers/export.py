@@ -6,7 +6,9 @@ from tests.deterministic.checkers.violation import ViolationError
 
 _VIOLATION_KINDS = {
     books.check_outcome_amounts: "wrong_settlement",
+    books.check_deferred_deposits: "wrong_deferral",
     forfeits.check_forfeits: "wrong_forfeit",
+    pipeline.check_signed_parents: "unsigned_parent",
     pipeline.check_transitions: "wrong_transition",
 }
 
