@@ -14,7 +14,6 @@ from mirelay.contributor.trainer import Trainer
 from mirelay.contributor.work import WorkOptions
 from mirelay.contributor.worker import Worker
 from mirelay.tasks.example_ids import list_example_ids
-from mirelay.tasks.task import TaskError
 from mirelay.tasks.text import dataset as text_dataset
 from tests.tasks.photo_files import create_image
 
@@ -55,32 +54,16 @@ def list_selected_ids(worker):
 
 
 @pytest.mark.parametrize("task_name", TASK_OPTIONS)
-async def test_turn_omits_changed_files_without_a_reload(create_worker, task_name):
+async def test_turn_omits_removed_and_overwritten_content(create_worker, task_name):
     worker, paths = create_worker(task_name)
     await worker.load_trainer()
-    dataset, first_ids = worker.trainer.dataset, list_selected_ids(worker)
+    first_ids = list_selected_ids(worker)
     paths[0].unlink()
     write_file(paths[1].parent, task_name, 1, content_seed=9)
     await worker.refresh_dataset(ignores_new_files=True)
-    assert worker.trainer.dataset is dataset
-    turn_ids = list_selected_ids(worker)
-
-    await worker.load_trainer()
-    assert turn_ids == first_ids & list_selected_ids(worker)
-    assert (4 * len(turn_ids), 4 * len(worker.trainer.indices)) == (
-        2 * len(first_ids),
-        3 * len(first_ids),
-    )
-
-
-async def test_turn_reloads_if_too_few_examples_remain(create_worker):
-    worker, paths = create_worker("next-byte")
-    await worker.load_trainer()
-    first_ids = list_selected_ids(worker)
-    for seed in range(4):
-        write_file(paths[0].parent, "next-byte", seed, content_seed=4 + seed)
-    await worker.refresh_dataset(ignores_new_files=True)
-    assert len(list_selected_ids(worker) - first_ids) == len(first_ids)
+    turn_ids, file_example_count = list_selected_ids(worker), len(first_ids) // 4
+    assert len(turn_ids) == 3 * file_example_count
+    assert len(turn_ids & first_ids) == 2 * file_example_count
 
 
 async def test_text_file_that_is_removed_after_each_scan_is_skipped(create_worker, monkeypatch):
@@ -97,60 +80,30 @@ async def test_text_file_that_is_removed_after_each_scan_is_skipped(create_worke
     assert len(paths) == len(set(worker.trainer.dataset.get_sources(worker.trainer.indices))) == 3
 
 
-@pytest.mark.parametrize("is_being_saved", [True, False])
-async def test_failed_load_is_repeated_only_after_a_change(
-    create_worker, monkeypatch, is_being_saved
-):
-    worker, paths = create_worker("next-byte")
-    paths[0].write_bytes("é".encode()[:1])
-    read_text_file, errors = text_dataset._read_text_file, []
-
-    def read_and_finish_saving(*arguments):
-        try:
-            return read_text_file(*arguments)
-        except TaskError as error:
-            errors.append(error)
-            if is_being_saved:
-                paths[0].write_bytes("é".encode())
-            raise
-
-    monkeypatch.setattr(text_dataset, "_read_text_file", read_and_finish_saving)
-    if is_being_saved:
-        await worker.load_trainer()
-    else:
-        with pytest.raises(TaskError, match="as UTF-8 text"):
-            await worker.load_trainer()
-    assert (len(errors), worker.has_trainer) == (1, is_being_saved)
-
-
-@pytest.mark.parametrize("has_file_stamps", [True, False])  # A custom task's dataset has none.
-@pytest.mark.parametrize("save_time", ["before_turn", "during_load", "during_failed_load"])
+@pytest.mark.parametrize("is_custom_task", [False, True])
+@pytest.mark.parametrize("save_time", ["before_turn", "during_load"])
 async def test_file_that_a_reload_added_is_dropped_after_its_removal(
-    create_worker, monkeypatch, save_time, has_file_stamps
+    create_worker, monkeypatch, save_time, is_custom_task
 ):
+    if is_custom_task:
+        monkeypatch.setattr(data_stamps, "_SCANNING_TASK_NAMES", ())
     worker, paths = create_worker("next-byte")
     await worker.load_trainer()
     task, directory = worker.trainer.runner.task, paths[0].parent
     load_dataset, example_count = task.load_dataset, len(worker.trainer.indices) * 3 // 4
     paths[0].unlink()
-    worker.trainer.dataset.file_stamps = None  # The turn must reload.
     new_paths = [write_file(directory, "next-byte", 9)] if save_time == "before_turn" else []
 
     def save_and_load(path):
         if not new_paths:
             new_paths.append(write_file(directory, "next-byte", 9))
-            if save_time == "during_failed_load":
-                raise TaskError("9.txt is incomplete")
-        dataset = load_dataset(path)
-        if not has_file_stamps:
-            dataset.file_stamps = None
-        return dataset
+        return load_dataset(path)
 
     monkeypatch.setattr(task, "load_dataset", save_and_load)
     await worker.refresh_dataset(ignores_new_files=True)
     assert len(worker.trainer.indices) > example_count
     new_paths[0].unlink()
-    await worker.load_trainer()
+    await worker.refresh_dataset(ignores_new_files=True)
     assert len(worker.trainer.indices) == example_count
 
 
@@ -192,14 +145,6 @@ async def test_file_that_existed_only_during_a_turns_load_is_dropped_afterwards(
     custom_loader.paths[0].unlink()
     custom_loader.names = ["draft.txt"]
     await worker.refresh_dataset(ignores_new_files=True)
-    assert custom_loader.load_count == 2  # A turn has no time for a repetition.
+    assert custom_loader.load_count == 2
     await worker.load_trainer()
     assert len(worker.trainer.indices) == 3 * 128
-
-
-async def test_temporary_file_of_the_loader_causes_no_reload_in_a_turn(custom_loader):
-    worker, custom_loader.names = custom_loader.worker, ["database.lock"] * 10
-    await worker.load_trainer()
-    load_count = custom_loader.load_count
-    await worker.refresh_dataset(ignores_new_files=True)
-    assert (custom_loader.load_count, worker.expected_reload_ms) == (load_count, 0)

@@ -1,6 +1,8 @@
 """A turn trains only on the files that exist when it starts."""
 
+import itertools
 import json
+import os
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
@@ -9,15 +11,16 @@ import numpy as np
 import pytest
 
 from mirelay.cli.sessions import Session
-from mirelay.contributor import host
+from mirelay.contributor import data_stamps
 from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.requirements import Limits
 from mirelay.contributor.state import StateDirectory
-from mirelay.contributor.work import InsufficientDataError, WorkOptions
+from mirelay.contributor.trainer import Trainer
+from mirelay.contributor.work import WorkOptions
 from mirelay.contributor.worker import Worker
 from mirelay.protocol.records import Version
 from mirelay.tasks.example_ids import list_example_ids
-from tests.contributor.network import EXAMPLES_PER_TURN, write_dataset
+from tests.contributor.network import BALANCE, EXAMPLES_PER_TURN, write_dataset
 from tests.contributor.scripted import ScriptedContributor
 from tests.tasks.photo_files import create_image, write_photos
 
@@ -90,26 +93,38 @@ async def test_file_replaced_just_before_the_turn_is_not_trained_on(network):
     assert len(used_ids) > 0 and not np.isin(used_ids, removed_ids).any()
 
 
-async def test_data_removed_during_a_long_call_ends_the_run_without_a_turn(network, monkeypatch):
-    monkeypatch.setattr(host, "_DATA_CHECK_INTERVAL_S", 0.01, raising=False)
-    state, options = await network.create_account(), network.create_options()
-    await network.operator.set_paused(True)
+async def test_file_that_changes_before_every_scan_costs_a_turn_one_load(network, monkeypatch):
+    read_data_stamps, load_dataset = Trainer.read_data_stamps, Trainer.load_dataset
+    scan_counter, calls = itertools.count(), []
 
-    class RemovingContributor(ScriptedContributor):
-        async def send_poll(self):
-            if self.core.needs_heartbeats:
-                write_dataset(options.data_path.with_suffix(".new"), 99, 5).rename(
-                    options.data_path
-                )
-            return await super().send_poll()
+    def touch_and_scan(trainer):
+        os.utime(trainer._data_path, (0, next(scan_counter)))
+        return read_data_stamps(trainer)
 
-    with pytest.raises(InsufficientDataError):
-        await network.contribute(state, options, RemovingContributor)
-    assert (await network.get_account(state)).turn_ids == ()
+    def record_load(*arguments):
+        calls.append("load")
+        load_dataset(*arguments)
+
+    class RecordingContributor(ScriptedContributor):
+        async def start_session(self, turn):
+            calls.append("turn")
+            return await super().start_session(turn)
+
+    monkeypatch.setattr(Trainer, "read_data_stamps", touch_and_scan)
+    monkeypatch.setattr(Trainer, "load_dataset", record_load)
+    (turn,) = await network.contribute(await network.create_account(), None, RecordingContributor)
+    assert (calls, turn.version) == (["load", "turn", "load"], 1)
 
 
-async def test_data_removed_during_the_download_locks_no_deposit(network, monkeypatch):
-    monkeypatch.setattr(host, "_DATA_CHECK_INTERVAL_S", 3600)
+def test_only_text_files_of_a_text_task_have_stamps(tmp_path):
+    task = SimpleNamespace(name="next-byte", options_json="{}")
+    (tmp_path / "essay.TXT").write_text("An essay.")
+    stamps = data_stamps.read_data_stamps(task, tmp_path)
+    (tmp_path / "sync.log").write_text("A line.")
+    assert len(stamps) == 1 and data_stamps.read_data_stamps(task, tmp_path) == stamps
+
+
+async def test_data_removed_during_the_download_withdraws_at_no_cost(network):
     state, options = await network.create_account(), network.create_options()
 
     class RemovingContributor(ScriptedContributor):
@@ -119,14 +134,14 @@ async def test_data_removed_during_the_download_locks_no_deposit(network, monkey
 
     with pytest.raises((ValueError, OSError), match=options.data_path.name):
         await network.contribute(state, options, RemovingContributor)
-    assert (await network.get_account(state)).turn_ids == ()
+    assert (await network.wait_for_turn(1)).settlement.reason_code == "withdrawn"
+    assert (await network.get_account(state)).balance == BALANCE
 
 
-async def test_start_of_a_session_drops_removed_photos_and_decodes_none(tmp_path, create_worker):
+async def test_added_photos_wait_for_the_next_call(tmp_path, create_worker):
     worker = create_worker(root := tmp_path / "photos")
-    path = min(write_photos(root / "cat", [0, 1]).iterdir())
+    write_photos(root / "cat", [1])
     await worker.load_trainer()
-    path.unlink()
     write_photos(root / "dog", [2, 3])
     await worker.refresh_dataset(ignores_new_files=True)
     assert len(worker.trainer.indices) == 1

@@ -12,7 +12,7 @@ from mirelay.contributor.host import NoPendingTurnError
 from mirelay.contributor.requirements import Limits
 from mirelay.contributor.state import StateDirectory
 from mirelay.protocol.commands import JoinQueue
-from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.errors import RequestError
 from tests.contributor.network import open_device, run_in_background, run_network, write_dataset
 from tests.contributor.scripted import HeldTraining, ScriptedContributor, wait_for_condition
 from tests.support.commands import run_mirelay_process
@@ -62,48 +62,12 @@ async def test_own_limit_applies_to_a_ticket_that_has_a_lower_one(tmp_path):
     assert (turn.deposit, turn.version) == (800, 1)
 
 
-async def test_displaced_device_restores_its_limit_before_it_announces_weights(network):
-    announced_limits = []
-
-    class DisplacedContributor(ScriptedContributor):
-        was_displaced = False
-
-        async def send_poll(self):
-            if self.core.needs_heartbeats:
-                if not self.was_displaced:
-                    self.was_displaced = True
-                    await self.client.submit_request(self.key, JoinQueue(800))
-                    raise RequestError(ErrorCode.ACCOUNT_IN_USE, "Another device is online.")
-                announced_limits.append((await network.get_account(state)).max_deposit)
-            return await super().send_poll()
-
-    state = await network.create_account()
-    await network.contribute(state, None, DisplacedContributor, max_deposit=400)
-    assert set(announced_limits) == {400}
-
-
 @contextlib.asynccontextmanager
 async def run_device(network, state, max_deposit, contributor_type=ScriptedContributor):
     async with open_device(state) as (client, device):
         contributor = contributor_type(client, device, network.create_options())
         async with run_in_background(contributor.run(1, max_deposit)):
             yield contributor
-
-
-async def test_waiting_machine_records_a_higher_limit_only_once_it_is_active(network):
-    state = await network.create_account()
-    shutil.copytree(state.path, path := network.directory / "second")
-    await network.operator.set_paused(True)
-    async with contextlib.AsyncExitStack() as first_run:
-        await first_run.enter_async_context(run_device(network, state, 400))
-        await wait_until(lambda: network.get_account(state), lambda account: account.ticket)
-        async with run_device(network, StateDirectory(path), 800) as second:
-            await wait_for_condition(lambda: second.core.has_refusal_since(0))
-            assert (await network.get_account(state)).max_deposit == 400
-            await first_run.aclose()
-            await wait_until(
-                lambda: network.get_account(state), lambda account: account.max_deposit == 800
-            )
 
 
 class SuspendedContributor(ScriptedContributor):
@@ -125,29 +89,23 @@ class SuspendedContributor(ScriptedContributor):
         pass
 
 
-async def test_raised_deposit_starts_no_turn_on_a_machine_with_a_lower_limit(tmp_path):
-    class CountingContributor(ScriptedContributor):
-        poll_count = 0
-
-        async def send_poll(self):
-            self.poll_count += 1
-            return await super().send_poll()
-
-    async with run_network(tmp_path, window_ms=60_000, lease_ms=30_000) as network:
+async def test_machine_with_a_lower_limit_stops_and_the_other_takes_the_turn(tmp_path):
+    async with run_network(tmp_path, window_ms=60_000) as network:
         state = await network.create_account()
         shutil.copytree(state.path, path := network.directory / "second")
         await network.operator.set_paused(True)
-        async with run_device(network, state, 400, SuspendedContributor) as first:
-            await wait_for_condition(lambda: first.has_announced_weights)
+        first_run = asyncio.create_task(network.contribute(state, max_deposit=400))
+        await wait_until(lambda: network.get_account(state), lambda account: account.ticket)
+        async with run_device(network, StateDirectory(path), 800) as second:
+            await wait_for_condition(lambda: second.core.has_refusal_since(0))
             await network.operator.change_parameters({"deposit": "800"}, "A higher deposit")
             await network.operator.set_paused(False)
-            async with run_device(network, StateDirectory(path), 800, CountingContributor) as other:
-                await wait_for_condition(lambda: other.poll_count >= 2)
-                with pytest.raises(RequestError, match="deposit_not_agreed"):
-                    await ScriptedContributor.send_poll(first)
+            with pytest.raises(RequestError, match="deposit_not_agreed"):
+                await first_run
+            await wait_for_condition(second.is_submitted.is_set)
+        assert (await network.get_account(state)).turn_ids == (1,)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F831: a poll carries no limit")
 async def test_ready_machine_that_missed_another_agreement_keeps_its_limit(tmp_path):
     async with run_network(tmp_path, window_ms=60_000) as network:
         state = await network.create_account()

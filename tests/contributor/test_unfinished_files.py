@@ -1,20 +1,14 @@
 """Files that are renamed, linked or only partly written when the client loads them."""
 
 import asyncio
-import itertools
-import os
 from types import SimpleNamespace
-from unittest.mock import Mock
 
 import pytest
 
 from mirelay.contributor import data_stamps
-from mirelay.contributor.work import InsufficientDataError
-from mirelay.tasks.photos import index as photo_index
 from mirelay.tasks.task import TaskError
 from tests.contributor import test_changes_during_loading
 from tests.contributor.scripted import ScriptedContributor
-from tests.contributor.test_changes_during_loading import list_selected_ids, write_file
 
 create_worker = test_changes_during_loading.create_worker
 
@@ -32,11 +26,8 @@ def test_removal_below_a_directory_link_changes_the_stamps(tmp_path):
     (path := tmp_path / "disk/private.csv").write_text("1")
     stamps = data_stamps.read_data_stamps(CUSTOM_TASK, tmp_path / "data")
     assert stamps == data_stamps.read_data_stamps(CUSTOM_TASK, tmp_path / "data")
-    directory_stamps = data_stamps.read_directory_stamps(CUSTOM_TASK, tmp_path / "data")
     path.unlink()
-    os.utime(path.parent, (0, 0))
     assert not stamps <= data_stamps.read_data_stamps(CUSTOM_TASK, tmp_path / "data")
-    assert directory_stamps != data_stamps.read_directory_stamps(CUSTOM_TASK, tmp_path / "data")
 
 
 @pytest.mark.parametrize("link_name", ["a", "z"])
@@ -66,30 +57,6 @@ async def test_custom_task_with_a_photo_dataset_does_not_reload_unchanged_files(
     assert worker.trainer.dataset is dataset
 
 
-@pytest.mark.parametrize("min_count", [2, 9, 12, 13])
-async def test_turn_decodes_as_many_renamed_photos_as_it_needs(
-    create_worker, monkeypatch, min_count
-):
-    monkeypatch.setattr(photo_index, "_FILES_PER_COMMIT", 1)
-    monkeypatch.setattr(photo_index, "_TURN_DECODING_TIMEOUT_S", 0, raising=False)
-    worker, paths = create_worker("masked-photos")
-    paths += [write_file(paths[0].parent, "masked-photos", seed) for seed in range(4, 12)]
-    await worker.load_trainer()
-    first_ids = list_selected_ids(worker)
-    monkeypatch.setattr("mirelay.contributor.trainer.get_min_example_count", lambda _: min_count)
-    for path in paths:
-        path.rename(path.with_stem(f"new-{path.stem}"))
-    if min_count > len(paths):
-        with pytest.raises(InsufficientDataError, match="has 12 unused"):
-            await worker.refresh_dataset(ignores_new_files=True)
-        return
-    await worker.refresh_dataset(ignores_new_files=True)
-    assert list_selected_ids(worker) <= first_ids
-    assert len(worker.trainer.indices) == (2 if min_count == 2 else 12)
-    await worker.load_trainer()
-    assert list_selected_ids(worker) == first_ids
-
-
 async def start_failing_load(worker, caplog):
     """Return the task of `load_trainer`, once it waits for the files."""
     worker.data_retry_timeout_s = TIMEOUT_S
@@ -116,13 +83,12 @@ async def test_load_waits_for_unfinished_files(
     else:
         paths[0].write_bytes(content + CHARACTER[:1] if defect == "partial_character" else b"")
     task = await start_failing_load(worker, caplog)
-    assert worker.is_dataset_outdated or not has_trainer  # No deposit may be locked.
     if defect == "missing_directory":
         directory.with_name("other").rename(directory)
     else:
         paths[0].write_bytes(content + CHARACTER)
     await task
-    assert (len(worker.trainer.indices), worker.is_dataset_outdated) == (4 * 128, False)
+    assert len(worker.trainer.indices) == 4 * 128
 
 
 async def test_invalid_file_that_no_longer_changes_is_an_error(create_worker):
@@ -134,31 +100,13 @@ async def test_invalid_file_that_no_longer_changes_is_an_error(create_worker):
         await worker.load_trainer()
 
 
-async def test_turn_after_a_failed_reload_uses_the_unchanged_files(
-    create_worker, monkeypatch, caplog
-):
-    worker, paths = create_worker("next-byte")
-    await worker.load_trainer()
-    paths[0].write_bytes(CHARACTER[:1])
-    task = await start_failing_load(worker, caplog)
-    monkeypatch.setattr(type(worker), "has_turn", True)
-    await worker.refresh_dataset(ignores_new_files=True)
-    assert len(worker.trainer.indices) == 3 * 128
-    await task
-    assert len(worker.trainer.indices) == 3 * 128
-
-
 async def test_contributor_takes_its_turn_after_a_partly_written_dataset(network, caplog):
     state, options = await network.create_account(), network.create_options()
     content = options.data_path.read_bytes()
+    options.data_path.write_bytes(content[:5])
 
     class DownloadingContributor(ScriptedContributor):
         data_retry_timeout_s = TIMEOUT_S
-
-        async def obtain_version(self, version):
-            if "may still be" not in caplog.text:
-                options.data_path.write_bytes(content[:5])
-            await super().obtain_version(version)
 
         async def send_poll(self):
             if "may still be" in caplog.text and options.data_path.read_bytes() != content:
@@ -168,53 +116,3 @@ async def test_contributor_takes_its_turn_after_a_partly_written_dataset(network
     receipts = await network.contribute(state, options, DownloadingContributor)
     assert "may still be" in caplog.text
     assert receipts[0].version == 1
-
-
-@pytest.mark.parametrize("min_count", [1, 3])
-async def test_restart_in_a_turn_decodes_as_many_photos_as_it_needs(
-    create_worker, monkeypatch, min_count
-):
-    monkeypatch.setattr(photo_index, "_FILES_PER_COMMIT", 1)
-    monkeypatch.setattr(photo_index, "_TURN_DECODING_TIMEOUT_S", 0)
-    monkeypatch.setattr("mirelay.contributor.trainer.get_min_example_count", lambda _: min_count)
-    worker, paths = create_worker("masked-photos")
-    with monkeypatch.context() as turn:
-        turn.setattr(type(worker), "has_turn", True)
-        await worker.load_trainer()
-        await worker.refresh_dataset(ignores_new_files=True)
-    assert len(worker.trainer.indices) == min_count
-    await worker.load_trainer()
-    assert len(worker.trainer.indices) == len(paths)
-
-
-@pytest.mark.parametrize("has_trainer", [False, True])
-async def test_changes_do_not_extend_the_retries_in_a_turn(create_worker, monkeypatch, has_trainer):
-    worker, paths = create_worker("next-byte")
-    if has_trainer:
-        await worker.load_trainer()
-    worker.data_retry_timeout_s, scan_counter = TIMEOUT_S, itertools.count()
-
-    def read_changing_stamps(*arguments):
-        return frozenset([next(scan_counter)])
-
-    monkeypatch.setattr("mirelay.contributor.worker.read_data_stamps", read_changing_stamps)
-    monkeypatch.setattr(type(worker), "has_turn", True)
-    for path in paths:
-        path.write_bytes(CHARACTER[:1])
-    load = worker.refresh_dataset(ignores_new_files=True) if has_trainer else worker.load_trainer()
-    with pytest.raises(TaskError, match="as UTF-8 text"):
-        await asyncio.wait_for(load, TIMEOUT_S / 3)
-    assert next(scan_counter) <= 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F969: a restart decodes new photos")
-async def test_restart_in_a_turn_spends_no_time_on_unneeded_photos(create_worker, monkeypatch):
-    worker, paths = create_worker("masked-photos")
-    await worker.load_trainer()  # The index now has enough unused photos for a turn.
-    for seed in range(4, 12):
-        write_file(paths[0].parent, "masked-photos", seed)
-    create_thumbnail = Mock(wraps=photo_index.create_thumbnail)
-    monkeypatch.setattr(photo_index, "create_thumbnail", create_thumbnail)
-    monkeypatch.setattr(type(worker), "has_turn", True)
-    await type(worker)(worker.client, worker.device, worker.options).load_trainer()
-    assert create_thumbnail.call_count == 0

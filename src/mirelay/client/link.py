@@ -29,11 +29,6 @@ class RateMeter:
         self.bytes_per_s = self.max_bytes_per_s
         self._samples.clear()
 
-    def restore_samples(self, snapshot: "RateMeter") -> None:
-        """Take the samples and the rate of `snapshot`, an earlier copy of this meter."""
-        self.bytes_per_s = snapshot.bytes_per_s
-        self._samples = snapshot._samples.copy()
-
     def record_transfer(self, byte_count: int, duration_s: float) -> None:
         """Update the rate to the median by bytes, which ignores a failover and a short chunk."""
         if byte_count == 0 or duration_s <= 0:

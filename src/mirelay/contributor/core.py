@@ -40,7 +40,6 @@ class ContributorCore:
         self.reply: PresenceReply | None = None
         self.turn_machine: TurnMachine | None = None
         self.is_available = True
-        self.is_loading_data = False
         self.stop_mode: StopMode | None = None
         self._running = RunningEffects()
         self._reply_ms = 0.0
@@ -56,7 +55,6 @@ class ContributorCore:
         self._is_usage_current = False
         self._is_prepared = False
         self._has_been_ready = False
-        self._is_assignment_possible = False  # A practice turn could then overlap a real one.
         self._unreported_ids: list[int] = []  # Of turns that have their verdict.
         self._known_turn_ids: set[int] | None = None  # None if any may be another process's.
         self._release_times_ms: dict[int, int] = {}  # Of open turns, by turn id.
@@ -208,7 +206,6 @@ class ContributorCore:
         self.reply, self._reply_ms, self._seen_revision = reply, now_ms, reply.revision
         self._stale_count, self._is_account_in_use = 0, False
         self._is_stop_announced = self._announcement.is_stopping
-        self._is_assignment_possible = reply.is_assigning or bool(self._announcement.ready_hash)
         if reply.revision is None:  # Otherwise the leader holds the next poll.
             self._poll_ms += reply.poll_interval_ms
         if turn is not None and self._known_turn_ids is not None:
@@ -232,9 +229,6 @@ class ContributorCore:
                 _logger.warning("%s This device waits until that one stops.", error.body.message)
             self._is_account_in_use, self._known_turn_ids = True, None
             self._refusal_ms = now_ms
-            if self.turn is None:  # The other device may record a higher `max_deposit`.
-                self._running.cancel_effects(effects.PrepareTraining)
-                self._is_prepared = False
             return
         self._stale_count += 1
         if self._stale_count >= _MAX_STALE_COUNT:
@@ -281,7 +275,7 @@ class ContributorCore:
         elif reply.state is QueueState.IDLE and reply is not self._idle_reply:
             start_effect(effects.RequestTicket())
         elif not self._is_prepared and (
-            (self._is_called and not self._is_account_in_use and not self._is_assignment_possible)
+            (self._is_called and not self._is_account_in_use)
             or (machine is not None and machine.phase is Phase.TRAINING)
         ):
             start_effect(effects.PrepareTraining())
@@ -307,7 +301,7 @@ class ContributorCore:
     def _get_ready_hash(self) -> str | None:
         """A device announces weights only if it can complete a turn, since that locks a deposit."""
         is_ready = self._is_called and self._is_prepared and self.accepts_calls
-        return self._held_hash if is_ready and not self.is_loading_data else None
+        return self._held_hash if is_ready else None
 
     def _get_announcement(self) -> _Announcement:
         return _Announcement(

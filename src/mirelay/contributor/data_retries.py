@@ -10,7 +10,6 @@ from mirelay.contributor.work import InsufficientDataError
 
 _SCAN_INTERVAL_S = 0.5
 _MAX_RETRY_DURATION_S = 3600.0  # An unrelated file may never stop changing.
-_MAX_TURN_DURATION_S = 1.0  # The fee of a withdrawal grows with the holder's time.
 
 _logger = logging.getLogger(__name__)
 
@@ -19,15 +18,11 @@ async def retry_data_load(
     load_data: Callable[[], Awaitable[None]],
     read_stamps: Callable[[], Awaitable[frozenset[int]]],
     timeout_s: float,
-    should_cancel: Callable[[], bool],
-    has_turn: Callable[[], bool],
 ) -> None:
     """Call `load_data` after each change. Raise its error after `timeout_s` without a change.
 
     Changes do not postpone an `InsufficientDataError`, so exhausted data still ends the run.
-    While `has_turn`, no wait ends later than `_MAX_TURN_DURATION_S` after the first load's start.
     """
-    turn_deadline = time.monotonic() + _MAX_TURN_DURATION_S
     stamps: frozenset[int] | None = None
     start_time = change_time = 0.0
     while True:
@@ -45,14 +40,8 @@ async def retry_data_load(
             deadline = start_time + (timeout_s if is_insufficient else _MAX_RETRY_DURATION_S)
             previous_stamps = stamps
             while stamps == previous_stamps:
-                if should_cancel():
-                    return None
-                if has_turn() and time.monotonic() + _SCAN_INTERVAL_S > turn_deadline:
-                    raise
                 await asyncio.sleep(_SCAN_INTERVAL_S)
                 stamps = await read_stamps()
-                if should_cancel():
-                    return None
                 if stamps != previous_stamps:
                     change_time = time.monotonic()
                 if time.monotonic() > min(deadline, change_time + timeout_s):

@@ -4,9 +4,7 @@ A scan must open no file: closing it would release the task's POSIX locks, such 
 """
 
 import contextlib
-import math
 import os
-import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Protocol, runtime_checkable
@@ -21,7 +19,6 @@ from mirelay.tasks.photos.scanning import PhotoFile, scan_directory
 from mirelay.tasks.registry import TEXT_TASK_NAME
 from mirelay.tasks.text.files import TEXT_SUFFIXES
 
-_RECURRENCE_WINDOW_S = 600.0
 _SCANNING_TASK_NAMES = (*PHOTO_OPTION_TYPES, TEXT_TASK_NAME)  # They record each example's file.
 
 
@@ -31,24 +28,6 @@ class StampedDataset(Protocol):
     file_stamps: NDArray[np.int64] | None
 
 
-class ChangeTracker:
-    """Records the scans that found a file changed or removed, which forces a reload in a turn."""
-
-    def __init__(self) -> None:
-        self._stamps = frozenset[int]()
-        self._change_times = (-math.inf, -math.inf)
-
-    @property
-    def has_recurring_changes(self) -> bool:
-        return time.monotonic() - self._change_times[0] < _RECURRENCE_WINDOW_S
-
-    def record_scan(self, stamps: frozenset[int]) -> None:
-        if not self._stamps <= stamps:
-            self._change_times = (self._change_times[1], time.monotonic())
-        if self._stamps != stamps:  # Equal ones would be a second copy of the trainer's.
-            self._stamps = stamps
-
-
 def read_data_stamps(task: TaskSpecification, data_path: Path) -> frozenset[int]:
     """Return a hash for each file that the task may read. It changes with its path or content."""
     if data_path.is_dir():
@@ -56,7 +35,8 @@ def read_data_stamps(task: TaskSpecification, data_path: Path) -> frozenset[int]
             return frozenset(map(hash, list_data_files(task, data_path)))
         stamps = set[int]()
         for parent, identity, names in _walk_directories(data_path):
-            stamps |= _read_stamps(Path(parent, name) for name in names)
+            # The directory's own stamp shows a file that existed only between two scans.
+            stamps |= _read_stamps(Path(parent, name) for name in (os.curdir, *names))
             if Path(parent).is_symlink():  # Its files may have their stamps under another path.
                 stamps.add(hash((parent, identity, os.path.realpath(parent))))
         return frozenset(stamps)
@@ -68,24 +48,6 @@ def list_data_files(task: TaskSpecification, directory: Path) -> list[PhotoFile]
     class_names = msgspec.json.decode(task.options_json).get("class_names", ())
     files = scan_directory(directory, class_names, is_contributed=True).files
     return [item for item in files if task.name != TEXT_TASK_NAME or _has_text_suffix(item.path)]
-
-
-def read_directory_stamps(task: TaskSpecification, data_path: Path) -> frozenset[int]:
-    """Return hashes that also change if a file is created and removed between two scans."""
-    if has_example_stamps(task):
-        return frozenset()
-    return _read_stamps(Path(parent) for parent, _, _ in _walk_directories(data_path))
-
-
-def find_newest_file(data_path: Path) -> Path:
-    """Return the file of a custom task that changed last, or `data_path` if it contains none."""
-    newest = 0, data_path
-    for parent, _, names in _walk_directories(data_path):
-        for name in names:
-            with contextlib.suppress(OSError):
-                status = (path := Path(parent, name)).stat()
-                newest = max(newest, (status.st_ctime_ns, path))
-    return newest[1]
 
 
 def _walk_directories(root: Path) -> Iterator[tuple[str, tuple[int, int], list[str]]]:

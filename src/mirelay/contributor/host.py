@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import copy
 import dataclasses
 import itertools
 import logging
@@ -11,13 +10,12 @@ import time
 from collections.abc import Awaitable, Callable
 from typing import Any
 
-from mirelay.client.concurrency import run_until_first_exit
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.transfers import upload_segment
 from mirelay.contributor import effects
 from mirelay.contributor.check.link_probe import measure_uplink
-from mirelay.contributor.check.resources import require_resources, require_segment_space
+from mirelay.contributor.check.resources import require_resources
 from mirelay.contributor.core import ContributorCore
 from mirelay.contributor.effect_runner import EffectRunner
 from mirelay.contributor.pacing import TurnBudget
@@ -27,7 +25,7 @@ from mirelay.contributor.tickets import agree_to_deposit, can_cover_deposit, joi
 from mirelay.contributor.turn_machine import StopMode
 from mirelay.contributor.work import WorkOptions, fetch_terms
 from mirelay.contributor.worker import Worker
-from mirelay.protocol.api import Presence, PresenceReply, QueueState
+from mirelay.protocol.api import Presence, PresenceReply
 from mirelay.protocol.commands import SubmitTurn, WithdrawalCause, WithdrawTurn
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.records import Turn
@@ -36,9 +34,6 @@ from mirelay.weights.model_weights import Weights
 _SIGN_OFF_TIMEOUT_S = 3.0
 _STOP_REPLY_TIMEOUT_MS = 30_000  # A stop does not wait for the end of a longer outage.
 _STOP_CHECK_INTERVAL_S = 0.1
-_PROBE_ATTEMPT_COUNT = 3
-_PROBE_BACKOFF_S = 0.5
-_DATA_CHECK_INTERVAL_S = 5.0
 _REFUND_CHECK_INTERVAL_S = 2.0
 # The leader holds a poll for up to one interval, and a lease lasts four from the previous poll.
 _RECONNECT_MARGIN_SHARE = 0.25  # Of that interval.
@@ -80,14 +75,9 @@ class Contributor(Worker):
         self._runner = EffectRunner(self.core, self._execute_effect)
         self._on_receipt = on_receipt
         self._max_deposit = 0
-        self._is_first_update = True
         self._trained_version: int | None = None  # The base of the last successful step.
         self._has_failed_step = False
         self._max_hold_s = math.inf
-
-    @property
-    def has_turn(self) -> bool:
-        return self.core.turn is not None
 
     async def run(self, turn_count: int | None = None, max_deposit: int | None = None) -> None:
         """Return after the verdicts of `turn_count` turns. Payment does not need this process.
@@ -95,14 +85,11 @@ class Contributor(Worker):
         Without `max_deposit`, the last agreed limit applies, or at first the current deposit.
         """
         await self.check_options()
-        self._max_deposit = await agree_to_deposit(
-            self.client, self.key, max_deposit, can_raise_limit=False
-        )
+        self._max_deposit = await agree_to_deposit(self.client, self.key, max_deposit)
         self.core.remaining_turn_count, self.core.max_deposit = turn_count, self._max_deposit
         await self._fetch_unseen_turn_ids()
         try:
-            turns = self._runner.run_until(lambda: self.core.remaining_turn_count == 0)
-            await run_until_first_exit(turns, self._watch_dataset())
+            await self._runner.run_until(lambda: self.core.remaining_turn_count == 0)
         finally:
             with contextlib.suppress(TimeoutError, NetworkUnavailableError, RequestError):
                 async with asyncio.timeout(_SIGN_OFF_TIMEOUT_S):
@@ -132,12 +119,6 @@ class Contributor(Worker):
         self.core.is_available = is_available
         self._runner.request_planning()
 
-    def set_dataset_outdated(self, is_outdated: bool) -> None:
-        """No deposit is locked until the new data proves sufficient."""
-        super().set_dataset_outdated(is_outdated)
-        self.core.is_loading_data = is_outdated
-        self._runner.request_planning()
-
     def estimate_time_ms(self) -> float:
         return self.core.estimate_time_ms(1000 * time.monotonic())
 
@@ -145,8 +126,6 @@ class Contributor(Worker):
         return self.core.create_presence(self.device.device_id, self.device.allocate_sequence())
 
     async def send_poll(self) -> PresenceReply:
-        if self.core.turn is None and self.core.needs_heartbeats:  # This poll can lock a deposit.
-            await require_segment_space(self.device.directory, self.practice_budget.byte_count)
         reply, delay_s = self.core.reply, None
         if reply is not None and reply.revision is not None:  # A lease is running, or may start.
             interval_ms = reply.poll_interval_ms
@@ -236,7 +215,7 @@ class Contributor(Worker):
         handlers: dict[type[effects.Effect], Callable[[], Awaitable[object]]] = {
             effects.SendPoll: self._poll_until_refunded,
             effects.ReplaceDeviceId: self._replace_device_id,
-            effects.UpdateUsedExamples: self._update_used_examples,
+            effects.UpdateUsedExamples: lambda: self.used_examples.update_from_lineage(self.client),
             effects.RequestTicket: self._request_ticket,
             effects.PrepareTraining: self._prepare_training,
             effects.ObtainVersion: lambda: self._replace_head(effect.version),
@@ -277,27 +256,8 @@ class Contributor(Worker):
                     raise
             await asyncio.sleep(_REFUND_CHECK_INTERVAL_S)
 
-    async def _update_used_examples(self) -> None:
-        """Its first call follows the first accepted poll, so no other device is active."""
-        if self._is_first_update:
-            self._is_first_update = False
-            if self.core.turn is None:
-                await agree_to_deposit(self.client, self.key, self._max_deposit)
-        await self.used_examples.update_from_lineage(self.client)
-
     async def _replace_device_id(self) -> None:
         self.device.replace_device_id()
-
-    async def _watch_dataset(self) -> None:
-        """A call can last long. Data that is removed meanwhile must end the run before a turn."""
-        delay_s = _DATA_CHECK_INTERVAL_S
-        while True:
-            await asyncio.sleep(delay_s)
-            start_time = time.monotonic()
-            if self.has_trainer and (reply := self.core.reply) and reply.state is QueueState.CALLED:
-                # A turn that has started during the scan runs its own reload.
-                await self.refresh_dataset(should_reload=lambda: self.core.turn is None)
-            delay_s = max(_DATA_CHECK_INTERVAL_S, 10 * (time.monotonic() - start_time))
 
     async def _fetch_unseen_turn_ids(self, max_turn_id: float = math.inf) -> list[int]:
         account = await self.client.get_account(self.key.public_key)
@@ -316,7 +276,7 @@ class Contributor(Worker):
     async def _prepare_training(self) -> None:
         if not self.core.has_known_turn_ids:
             await self._fetch_unseen_turn_ids()
-        # The ticket of a void, or of another machine, has the limit that the ledger last recorded.
+        # The ticket may have another machine's limit. This raises if the deposit exceeds its own.
         await agree_to_deposit(self.client, self.key, self._max_deposit)
         if self.core.turn is None:  # An assigned turn may still succeed.
             await require_resources(self.client, self.device.directory)
@@ -325,28 +285,9 @@ class Contributor(Worker):
         if self.core.turn is None and has_new_terms:
             await self.measure_practice_budget()
         if self.core.turn is None or not self.client.link.uplink.is_measured:
-            await self._measure_uplink(self.client.leader_id or 0)
+            byte_count = self.practice_budget.byte_count // 2
+            await measure_uplink(self.client, self.client.leader_id or 0, byte_count)
         await self._wait_until_turn_fits()
-
-    async def _measure_uplink(self, replica_id: int) -> None:
-        """A probe that fails, stalls or is refused is repeated on the next replica.
-
-        If no probe is reliable, the last one with samples provides the rate.
-        """
-        client, byte_count = self.client, self.practice_budget.byte_count // 2
-        snapshot = None
-        for offset in range(_PROBE_ATTEMPT_COUNT):
-            await asyncio.sleep(offset * _PROBE_BACKOFF_S)
-            if offset:  # Unlike a probe, a read waits for the end of an outage.
-                await client.get_parameters()
-            target_id = (replica_id + offset) % client.replica_count
-            is_reliable = await measure_uplink(client, target_id, byte_count)
-            if client.link.uplink.is_measured:
-                if is_reliable:
-                    return
-                snapshot = copy.deepcopy(client.link.uplink)
-        if snapshot is not None:
-            client.link.uplink.restore_samples(snapshot)
 
     async def _wait_until_turn_fits(self) -> None:
         """The first repetition is immediate, because the first measurement includes imports."""
@@ -382,8 +323,6 @@ class Contributor(Worker):
 
     async def _replace_head(self, version: int) -> str:
         await self.obtain_version(version)
-        if self.has_trainer and not self.core.needs_heartbeats:  # The device is about to be ready.
-            await self.refresh_dataset()
         return self.follower.head.weights_hash
 
     async def _load_result(self, turn: Turn) -> EncodedTurn | None:

@@ -7,17 +7,11 @@ from mirelay.protocol.network import CLIENT_VERSION
 from mirelay.protocol.signing import SigningKey
 
 
-async def agree_to_deposit(
-    client: NetworkClient, key: SigningKey, max_deposit: int | None, *, can_raise_limit: bool = True
-) -> int:
-    """The ledger remembers the agreement, so it also survives a move to another machine.
-
-    All devices of the account share it, so `can_raise_limit` requires that no other is active.
-    """
+async def agree_to_deposit(client: NetworkClient, key: SigningKey, max_deposit: int | None) -> int:
+    """The ledger remembers the agreement, so it also survives a move to another machine."""
     account = await client.get_account(key.public_key)
     max_deposit = max_deposit or account.max_deposit or (await client.get_parameters()).deposit
-    is_permitted = can_raise_limit or max_deposit < (account.max_deposit or 0)
-    if is_permitted and account.ticket is not None and account.max_deposit != max_deposit:
+    if account.ticket is not None and account.max_deposit != max_deposit:
         await _request_ticket(client, key, max_deposit)
     return max_deposit
 

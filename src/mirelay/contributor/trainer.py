@@ -13,7 +13,6 @@ from mirelay.contributor.data_stamps import (
     StampedDataset,
     has_example_stamps,
     read_data_stamps,
-    read_directory_stamps,
 )
 from mirelay.contributor.examples import ExampleOrder
 from mirelay.contributor.following import HeldVersion
@@ -51,18 +50,6 @@ from mirelay.validation.turn_settings import load_turn_settings
 from mirelay.weights.model_weights import Weights
 from mirelay.weights.segment import get_minimum_segment_size, get_turn_byte_budget
 
-# A turn scans the data before its session, and may first wait for the periodic scan of its call.
-_STARTUP_SCAN_COUNT = 2
-_LOAD_ATTEMPT_COUNT = 3
-_DATASET_ATTRIBUTES = (
-    "dataset",
-    "indices",
-    "data_stamps",
-    "additional_stamps",
-    "has_unscanned_files",
-    "_order",
-    "_random_generator",
-)
 _ROTATED_SUBMISSION_COUNT = 12  # `contribute` stops after so many refusals in a row.
 
 _logger = logging.getLogger(__name__)
@@ -72,9 +59,7 @@ class Trainer:
     """One thread at a time may use it. Call `select_examples` before any training."""
 
     indices: Indices  # The unused examples, in the order of training.
-    data_stamps: frozenset[int]  # Of the files that `dataset` is known to cover.
-    additional_stamps: frozenset[int]  # Of the other files that the loader may have read.
-    has_unscanned_files: bool  # Whether the loader may have read a file that no scan has seen.
+    data_stamps: frozenset[int]  # Of the files that `dataset` may depend on.
     recipe: RecipeSettings
     calibration: Calibration
     # These exist from `start_session` to `discard_turn`.
@@ -87,7 +72,6 @@ class Trainer:
         task: TaskSpecification,
         task_file: Path | None,
         data_path: Path,
-        ignores_new_files: bool = False,
         selection: DataSelection | None = None,
     ) -> None:
         limit_default_threads()
@@ -99,75 +83,30 @@ class Trainer:
         self._selection = selection or DataSelection()
         self._bits_per_parameter = 0.0
         self._byte_share = 1.0  # Of the newest result.
-        self.data_stamps = frozenset()
-        self.load_dataset(self.read_data_stamps(), ignores_new_files)
+        self.load_dataset(self.read_data_stamps())
 
     def read_data_stamps(self) -> frozenset[int]:
         with self._selection.activate():
             return read_data_stamps(self._task, self._data_path)
 
-    def load_dataset(self, data_stamps: frozenset[int], ignores_new_files: bool = False) -> None:
+    def load_dataset(self, data_stamps: frozenset[int]) -> None:
         """Read `data_stamps` before this call, so that no change is missed."""
-        previous_fingerprint = None
-        while True:
-            directory_stamps = read_directory_stamps(self._task, self._data_path)
-            with self._selection.activate():
-                dataset = self._read_dataset(data_stamps, ignores_new_files)
-            fingerprint = dataset.compute_fingerprint()
-            # A task's own temporary files, such as a database's journal, change no fingerprint.
-            self.has_unscanned_files = fingerprint != previous_fingerprint and (
-                read_directory_stamps(self._task, self._data_path) != directory_stamps
-            )
-            if not self.has_unscanned_files or ignores_new_files or previous_fingerprint:
-                break
-            del dataset  # The repetition needs its memory.
-            data_stamps, previous_fingerprint = self.read_data_stamps(), fingerprint
-        self.dataset: Dataset = dataset
-        self._random_generator = np.random.default_rng(int(fingerprint, 16))
-        self._order = ExampleOrder(list_example_ids(self.dataset), self._random_generator)
-
-    def _read_dataset(self, data_stamps: frozenset[int], ignores_new_files: bool) -> Dataset:
-        """Also record the stamps of the files that the result may depend on."""
         task = self.runner.task
-        for remaining_count in reversed(range(_LOAD_ATTEMPT_COUNT)):
-            self.data_stamps = data_stamps & self.data_stamps if ignores_new_files else data_stamps
-            try:
-                dataset: Dataset = (
-                    task.load_contributed_dataset(self._data_path, ignores_new_files)
-                    if hasattr(task, "load_contributed_dataset")
-                    else task.load_dataset(self._data_path)
-                )
-                break
-            except Exception:  # A file may have been removed, or read while it was being saved.
-                stamps = self.read_data_stamps()
-                if stamps == data_stamps or not remaining_count:
-                    raise
-                data_stamps = stamps
+        with self._selection.activate():
+            dataset: Dataset = (
+                task.load_contributed_dataset(self._data_path, False)
+                if hasattr(task, "load_contributed_dataset")
+                else task.load_dataset(self._data_path)
+            )
         if (
             has_example_stamps(self._task)
             and isinstance(dataset, StampedDataset)
             and dataset.file_stamps is not None
-        ):
-            stamps = frozenset(np.unique(dataset.file_stamps).tolist())
-        else:
-            stamps = read_data_stamps(self._task, self._data_path)
-        self.additional_stamps = (data_stamps | stamps) - self.data_stamps
-        return dataset
-
-    def copy_dataset_state(self) -> dict[str, object]:
-        """Return the attributes that `load_dataset` and `select_examples` replace."""
-        return {name: value for name, value in vars(self).items() if name in _DATASET_ATTRIBUTES}
-
-    def drop_changed_files(self, data_stamps: frozenset[int]) -> bool:
-        """Keep only the examples of these files. Return False if that needs `load_dataset`."""
-        if not isinstance(self.dataset, StampedDataset) or self.dataset.file_stamps is None:
-            return False
-        stamps = np.fromiter(data_stamps, np.int64, len(data_stamps))
-        indices = self.indices[np.isin(self.dataset.file_stamps[self.indices], stamps)]
-        if len(indices) < get_min_example_count(self.runner.task):
-            return False
-        self.indices = indices
-        return True
+        ):  # The loader's own scan may have found further files.
+            data_stamps |= frozenset(np.unique(dataset.file_stamps).tolist())
+        self.dataset, self.data_stamps = dataset, data_stamps
+        self._random_generator = np.random.default_rng(int(dataset.compute_fingerprint(), 16))
+        self._order = ExampleOrder(list_example_ids(dataset), self._random_generator)
 
     def pack_copied_ids(
         self, used_ids: ExampleIds, pending_ids: ExampleIds, signatures_path: Path
@@ -218,7 +157,6 @@ class Trainer:
             self.select_backend(weights)
         scan_start_time = time.monotonic()
         self.read_data_stamps()
-        session_start_time = time.monotonic()
         budget = self.start_session(HeldVersion(0, weights.compute_hash(), weights), terms)
         with limit_model_memory():
             self.run_step()  # The first step also creates the optimizer's state.
@@ -226,13 +164,12 @@ class Trainer:
         self.run_step()
         step_end_time = time.monotonic()
         self.encode_result(0, self.get_trained_weights(), byte_share=1.0)
-        scan_s = _STARTUP_SCAN_COUNT * (session_start_time - scan_start_time)
         steps_s = (
             REQUIRED_STEP_MARGIN * (budget.required_step_count - 1) * (step_end_time - start_time)
         )
         budget = dataclasses.replace(
             budget,
-            startup_ms=1000 * (scan_s + start_time - session_start_time + steps_s),
+            startup_ms=1000 * (start_time - scan_start_time + steps_s),
             step_ms=1000 * (step_end_time - start_time),
             encode_ms=1000 * (time.monotonic() - step_end_time),
         )

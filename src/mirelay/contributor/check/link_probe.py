@@ -16,9 +16,6 @@ from mirelay.protocol.errors import RequestError
 _FIRST_CHUNK_BYTES = 32 * 1024
 _MAX_CHUNK_COUNT = 10
 _MAX_DURATION_S = 2.0  # No further chunk starts after it.
-# A probe of this duration, at less than this share of the previous rate, may span an outage.
-_MIN_STALL_S = 1.0
-_MAX_STALL_RATE_SHARE = 1 / 4
 
 _logger = logging.getLogger(__name__)
 
@@ -42,22 +39,15 @@ async def measure_link(client: NetworkClient, replica_id: int) -> float:
 
 async def measure_uplink(
     client: NetworkClient, replica_id: int, max_total_bytes: float = math.inf
-) -> bool:
-    """Return False if an outage may have ended or delayed the probe, and so lowered the rate.
-
-    Discard earlier samples, since a laptop may have moved to a slower link.
-    """
+) -> None:
+    """Discard earlier samples, since a laptop may have moved to a slower link."""
 
     async def upload_chunk(byte_count: int) -> None:
         await client.send_upload_probe(replica_id, os.urandom(byte_count))
 
-    uplink, start_time = client.link.uplink, time.monotonic()
-    previous_bytes_per_s = (uplink.bytes_per_s or 0) if uplink.is_measured else 0
+    uplink = client.link.uplink
     uplink.discard_samples()
-    if not await _measure_direction(uplink, upload_chunk, MAX_UPLOAD_CHUNK_BYTES, max_total_bytes):
-        return False
-    has_rate_dropped = (uplink.bytes_per_s or 0) < _MAX_STALL_RATE_SHARE * previous_bytes_per_s
-    return not (has_rate_dropped and time.monotonic() - start_time > _MIN_STALL_S)
+    await _measure_direction(uplink, upload_chunk, MAX_UPLOAD_CHUNK_BYTES, max_total_bytes)
 
 
 async def _measure_direction(
@@ -65,11 +55,8 @@ async def _measure_direction(
     transfer_chunk: Callable[[int], Awaitable[None]],
     max_chunk_bytes: int,
     max_total_bytes: float = math.inf,
-) -> bool:
-    """The chunks double, so that a slow link ends early and round trips do not hide a fast one.
-
-    Return False if the replica became unreachable.
-    """
+) -> None:
+    """The chunks double, so a slow link ends early and round trips do not hide a fast one."""
     end_time = time.monotonic() + _MAX_DURATION_S
     end_bytes = meter.total_bytes + max_total_bytes
     for index in range(_MAX_CHUNK_COUNT):
@@ -79,9 +66,8 @@ async def _measure_direction(
             await transfer_chunk(byte_count)
         except (RequestError, NetworkUnavailableError) as error:
             _logger.info("The link probe ended early: %s", error)
-            return isinstance(error, RequestError)
+            break
         meter.charge_allowance(byte_count, start_time)
         meter.record_transfer(byte_count, time.monotonic() - start_time)
         if time.monotonic() > end_time or meter.total_bytes >= end_bytes:
             break
-    return True

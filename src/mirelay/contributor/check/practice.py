@@ -37,7 +37,6 @@ class PracticeTurn(Worker):
         if self.practice_budget.startup_ms > (await self.client.get_parameters()).interval_ms:
             await self.measure_practice_budget()  # The first measurement includes imports.
         await self.follower.obtain_version((await self.client.get_head()).version)
-        await self.refresh_dataset()  # It detects files that keep changing.
         trainer, head, terms = self.trainer, self.follower.head, await fetch_terms(self.client)
         budget = await self.run_computation(lambda: trainer.start_session(head, terms))
         start_time, turn_s = time.monotonic(), terms.parameters.turn_duration_ms / 1000

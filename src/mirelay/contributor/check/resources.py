@@ -33,16 +33,6 @@ async def require_resources(client: NetworkClient, directory: StateDirectory) ->
             raise LimitError(f"{finding.topic}: {finding.detail} {finding.remedy}")
 
 
-async def require_segment_space(directory: StateDirectory, segment_bytes: int) -> None:
-    """Raise `LimitError` if the disk has filled up since `require_resources`."""
-    free_bytes = (await asyncio.to_thread(shutil.disk_usage, directory.path)).free
-    if free_bytes < segment_bytes:
-        raise LimitError(
-            f"Disk: {directory.path} has {free_bytes} free bytes, and each version of a turn needs "
-            f"{segment_bytes}. Free some space, or move the --directory to another drive."
-        )
-
-
 def measure_peak_memory_bytes() -> int:
     if sys.platform == "win32":
         peak_bytes = psutil.Process().memory_info().peak_wset
