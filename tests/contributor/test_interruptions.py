@@ -1,4 +1,4 @@
-"""Sleep, address changes, crashes, copies and outages charge a turn at most once."""
+"""Sleep, address changes, crashes, copies and outages cost nothing, and pay a turn at most once."""
 
 import asyncio
 import shutil
@@ -13,7 +13,7 @@ from mirelay.client.transfers import describe_blob
 from mirelay.contributor.state import Device, StateDirectory
 from mirelay.contributor.submission import EncodedTurn, save_encoded_turn
 from mirelay.protocol.api import UploadDeclaration
-from mirelay.protocol.records import Outcome
+from mirelay.protocol.records import Outcome, Turn
 from mirelay.protocol.signing import Purpose
 from mirelay.simulation.cluster.processes import ProcessGroup
 from tests.contributor.network import BALANCE, run_in_background, run_network
@@ -82,7 +82,7 @@ async def test_process_sleeps_shorter_and_longer_than_its_lease(tmp_path):
         assert (paid.outcome, expired.reward) == (Outcome.PAID, 0)
         assert expired.outcome in (Outcome.ABANDONED, Outcome.VOIDED)
         assert account.turn_ids == (1, 2, 3)
-        assert account.balance == BALANCE + paid.reward - expired.forfeited - 400
+        assert account.balance == BALANCE + paid.reward - 400
         assert (await network.client.get_head()).version == 1
 
 
@@ -108,9 +108,9 @@ async def test_turn_survives_crashes_within_its_upload_and_after_its_submission(
             pass
 
     class UploadCrash(CrashingContributor):
-        async def upload_result(self, encoded):
+        async def upload_result(self, turn, encoded):
             await wait_for_condition(self.device.directory.submission_path.exists)
-            declaration = UploadDeclaration(encoded.turn_id, describe_blob(encoded.segments[0]))
+            declaration = UploadDeclaration(encoded.turn_id, 0, describe_blob(encoded.segments[0]))
             message = self.key.sign(self.client.network_id, Purpose.UPLOAD, declaration)
             await self.client.upload_chunk(message, 0, encoded.segments[0][:100])
             raise CrashError
@@ -148,7 +148,8 @@ async def test_turn_survives_crashes_within_its_upload_and_after_its_submission(
 async def test_submission_saved_before_a_ledger_restore_is_not_reused(network):
     state = await network.create_account()
     encoded = EncodedTurn(1, "1" * 64, (b"for another parent",), "0" * 64, bytes(8))
-    save_encoded_turn(state.submission_path, encoded)
+    turn = Turn(1, state.load_key().public_key, 0, encoded.parent_hash, 400, 0, 1, 0)
+    save_encoded_turn(state.submission_path, turn, encoded)
     await network.contribute(state)
     await check_single_payment(network, state)
 
@@ -184,7 +185,7 @@ async def test_clone_of_a_running_disk_and_its_original_submit_one_version(netwo
             await check_single_payment(network, state)
 
 
-async def test_outage_of_the_majority_beyond_lease_and_deadline_costs_nothing(tmp_path):
+async def test_outage_of_the_majority_beyond_lease_and_timeout_costs_nothing(tmp_path):
     parameters = {"turn_duration_ms": 1000, "turn_timeout_ms": 7000}
     async with run_network(tmp_path, replica_count=3, **parameters) as network:
         state, training = await network.create_account(), HeldTraining()

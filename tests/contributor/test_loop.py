@@ -1,15 +1,16 @@
 import asyncio
+import itertools
 import shutil
 import threading
 
-import msgspec
 import pytest
 
-from mirelay.contributor.examples import ExampleOrder
+from mirelay.cli.contributor_text import format_turn
+from mirelay.contributor.examples import ExampleOrder, UsedExamples
 from mirelay.contributor.state import StateDirectory
 from mirelay.contributor.work import InsufficientDataError
 from mirelay.contributor.worker import Worker
-from mirelay.protocol.records import Outcome
+from mirelay.protocol.records import Outcome, TurnState
 from mirelay.tasks.task import TaskError
 from tests.contributor.network import BALANCE, run_in_background, run_network, write_dataset
 from tests.contributor.scripted import (
@@ -18,6 +19,7 @@ from tests.contributor.scripted import (
     ScriptedOptions,
     get_parent_weights,
 )
+from tests.support.commands import run_mirelay_process
 
 
 class CrashError(Exception):
@@ -44,7 +46,7 @@ async def test_turns_use_new_examples_until_none_remain(network):
 
     def record_indices(trainer):
         indices.extend(trainer.indices[: trainer.session.used_example_count])
-        return trainer.finish_session()
+        return trainer.get_trained_weights()
 
     options = network.create_options(turn_count=2, create_weights=record_indices)
     receipts = await network.contribute(state, options, turn_count=2)
@@ -103,17 +105,54 @@ async def test_one_turn_survives_restarts_during_training_and_after_upload(tmp_p
         assert not state.submission_path.exists()
 
 
-async def test_turn_is_withdrawn_if_too_little_time_remains(network):
-    class LateContributor(ScriptedContributor):
-        async def send_poll(self):
-            reply = await super().send_poll()
-            if reply.turn is None:
-                return reply
-            return msgspec.structs.replace(reply, time_ms=reply.turn.deadline_ms - 29_999)
+async def test_deferred_turn_has_two_receipts_and_the_next_waits_for_its_deposit(tmp_path):
+    attempt_counter = itertools.count()
 
-    options = network.create_options(before_step=raise_crash)
-    (turn,) = await network.contribute(await network.create_account(), options, LateContributor)
-    assert turn.settlement.reason_code == "withdrawn"
+    def fail_twice(trainer):
+        return trainer.base.weights if next(attempt_counter) < 2 else trainer.get_trained_weights()
+
+    async with run_network(tmp_path, turn_duration_ms=5000) as network:
+        state = await network.create_account(balance=400)
+        options = network.create_options(create_weights=fail_twice)
+        first, deferred, released, third = await network.contribute(state, options, turn_count=3)
+    assert [turn.settlement.refunded for turn in (first, released)] == [400, 400]
+    assert (deferred.turn_id, deferred.state, released.turn_id) == (2, TurnState.DEFERRED, 2)
+    assert "no reward, and the whole deposit of 400" in (text := format_turn(deferred))
+    assert f"not before ledger time {deferred.release_ms / 1000:.1f} s" in text
+    assert third.version == 1 and third.assigned_ms >= deferred.release_ms
+
+
+async def test_refused_turn_costs_nothing_and_releases_its_examples(network):
+    def reverse_delta(trainer):
+        weights = trainer.get_trained_weights().copy()
+        weights.parameters[:] = 2 * trainer.base.weights.parameters - weights.parameters
+        return weights
+
+    state = await network.create_account()
+    (turn,) = await network.contribute(state, network.create_options(create_weights=reverse_delta))
+    assert turn.settlement.reason_code == "refused"
+    assert (await network.get_account(state)).balance == BALANCE
+    await (examples := UsedExamples(state)).update_from_lineage(network.client)
+    assert len(examples.ids) == 0
+
+
+async def test_crash_after_the_upload_costs_nothing(network):
+    state = await network.create_account()
+    with pytest.raises(CrashError):
+        await network.contribute(state, None, CrashingContributor)
+    assert (await network.wait_for_turn(1)).settlement.reason_code == "lease_expired"
+    assert (await network.get_account(state)).balance == BALANCE
+
+
+async def test_command_exits_with_0_once_accepted_turns_have_used_the_data(network):
+    state, path = await network.create_account(), network.create_options(turn_count=1).data_path
+    exit_code, output, errors = await run_mirelay_process(
+        "contribute", path, "--allow-battery", "--directory", state.path
+    )
+    assert (exit_code, "Turn 1 accepted" in output, "Finished:" in errors) == (0, True, True), (
+        errors
+    )
+    assert "Error" not in errors and "incomplete" not in errors
 
 
 async def test_training_stops_when_the_lease_expired_during_sleep(network):
@@ -129,7 +168,7 @@ async def test_training_stops_when_the_lease_expired_during_sleep(network):
     (turn,) = await network.contribute(state, options, SleepingContributor)
     assert training.is_started.is_set()
     assert turn.settlement.outcome in (Outcome.ABANDONED, Outcome.VOIDED)
-    assert (await network.get_account(state)).balance == BALANCE - turn.settlement.forfeited
+    assert (await network.get_account(state)).balance == BALANCE
 
 
 async def test_copied_directory_neither_trains_nor_withdraws_and_stopping_withdraws(network):
@@ -177,10 +216,10 @@ async def test_segments_are_uploaded_again_after_segment_missing(network):
     class UploadSkippingContributor(ScriptedContributor):
         upload_count = 0
 
-        async def upload_result(self, result):
+        async def upload_result(self, turn, result):
             self.upload_count += 1
             if self.upload_count > 1:
-                await super().upload_result(result)
+                await super().upload_result(turn, result)
 
     (turn,) = await network.contribute(
         await network.create_account(), None, UploadSkippingContributor
@@ -204,7 +243,7 @@ async def test_examples_of_an_undone_turn_are_read_last(network):
 
     def record_indices(trainer):
         turn_indices.append(set(trainer.indices[: trainer.session.used_example_count]))
-        return trainer.finish_session()
+        return trainer.get_trained_weights()
 
     options = network.create_options(create_weights=record_indices)
     await network.contribute(state, options)

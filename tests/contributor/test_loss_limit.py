@@ -1,4 +1,4 @@
-"""`contribute` stops after exactly three consecutive losses, in the order of the turns."""
+"""`contribute` stops after 3 consecutive losses or 12 failures, in the order of the turns."""
 
 import pytest
 from click import ClickException
@@ -13,36 +13,37 @@ def create_settlement(outcome, forfeited):
 
 
 REFUSAL = Suspicion(validator_index=0, finding=Reason("harm"), time_ms=0)
-FREE_REFUSAL = Suspicion(0, Reason("harm", {"is_inconclusive": 1}), time_ms=0)
+INCONCLUSIVE_REFUSAL = Suspicion(0, Reason("harm", {"is_inconclusive": 1}), time_ms=0)
+RETURNED = create_settlement(Outcome.ABANDONED, 0)
 FIELDS = {
-    "free": {"state": TurnState.REFUSED, "refusal": FREE_REFUSAL, "rules_version": 3},
-    "late": {
-        "refusal": FREE_REFUSAL,
-        "rules_version": 3,
-        "settlement": create_settlement(Outcome.ABANDONED, 10),
-    },
     "accepted": {"state": TurnState.ACCEPTED, "version": 1},
     "paid": {"version": 1, "settlement": create_settlement(Outcome.PAID, 0)},
     "voided": {"settlement": create_settlement(Outcome.VOIDED, 0)},
-    "expired": {"settlement": create_settlement(Outcome.ABANDONED, 10)},
-    "refused": {"state": TurnState.REFUSED, "refusal": REFUSAL},
-    "charged": {"refusal": REFUSAL, "settlement": create_settlement(Outcome.ABANDONED, 10)},
+    "rejected": {"settlement": create_settlement(Outcome.REJECTED, 400)},
+    "withdrawn": {"settlement": RETURNED},
+    "deferred": {"state": TurnState.DEFERRED, "refusal": REFUSAL},
+    "refused": {"refusal": REFUSAL, "settlement": RETURNED},
+    "inconclusive": {"refusal": INCONCLUSIVE_REFUSAL, "settlement": RETURNED},
 }
 
 
+def format_receipts(*kinds):
+    return " ".join(f"{turn_id}:{kind}" for turn_id, kind in enumerate(kinds, 1))
+
+
 @pytest.mark.parametrize(
-    "receipts",
+    ("receipts", "expected_count"),
     [
-        "1:expired 2:expired 3:paid 4:expired 5:voided 6:expired 7:expired",
-        "1:accepted 2:expired 3:expired 1:paid 4:expired",
-        "1:refused 2:refused 3:refused",
-        "1:refused 1:charged 2:refused 2:charged 3:refused",
-        "1:expired 2:accepted 3:expired 4:accepted 5:expired 6:expired 7:expired",
-        "1:free 2:free 3:free 4:expired 5:free 6:free 6:late 7:refused",
-        " ".join(f"{index}:{'accepted' if index == 12 else 'free'}" for index in range(1, 25)),
+        ("1:rejected 2:rejected 3:paid 4:rejected 5:voided 6:rejected 7:rejected", 3),
+        ("1:accepted 2:rejected 3:rejected 1:paid 4:rejected", 3),
+        ("1:refused 2:deferred 2:refused 3:deferred", 3),
+        ("1:rejected 2:accepted 3:rejected 4:accepted 5:rejected 6:rejected 7:rejected", 3),
+        (format_receipts(*["inconclusive", "withdrawn", "refused"] * 3), 3),
+        (format_receipts(*["inconclusive"] * 11, "accepted", *["inconclusive"] * 12), 12),
+        (format_receipts(*["voided", "withdrawn"] * 12), 12),
     ],
 )
-def test_only_the_last_receipt_stops_the_run(receipts):
+def test_only_the_last_receipt_stops_the_run(receipts, expected_count):
     *turns, last_turn = (
         Turn(int(turn_id), "account", 0, "hash", 400, 0, 1, 0, **FIELDS[kind])
         for turn_id, kind in (item.split(":") for item in receipts.split())
@@ -50,5 +51,5 @@ def test_only_the_last_receipt_stops_the_run(receipts):
     print_receipt = ReceiptPrinter(as_json=True)
     for turn in turns:
         print_receipt(turn)
-    with pytest.raises(ClickException, match=f"{12 if '24:' in receipts else 3} consecutive turns"):
+    with pytest.raises(ClickException, match=f"{expected_count} consecutive turns"):
         print_receipt(last_turn)

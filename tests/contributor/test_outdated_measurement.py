@@ -12,7 +12,7 @@ from tests.contributor.scripted import ScriptedContributor, wait_for_condition
 
 async def shorten_turn(operator):
     values = {"turn_duration_ms": 8000, "turn_timeout_ms": 12_000, "window_ms": 12_000}
-    await operator.change_parameters(values, "A short deadline")
+    await operator.change_parameters(values, "A short timeout")
 
 
 async def change_decay(operator):
@@ -28,7 +28,7 @@ async def test_device_that_is_too_slow_for_new_terms_gets_no_turn(
 
     def warm_up_slowly(trainer, terms):
         measured_terms.append(terms)
-        startup_ms = 12_000 if terms.recipe == measured_terms[0].recipe else 10**7
+        startup_ms = 12_001 if terms.recipe == measured_terms[0].recipe else 10**7
         return dataclasses.replace(warm_up(trainer, terms), startup_ms=startup_ms)
 
     monkeypatch.setattr(Trainer, "warm_up", warm_up_slowly)

@@ -8,25 +8,12 @@ import pytest
 from msgspec.structs import replace
 
 from mirelay.cli import sessions
-from mirelay.contributor import effects
 from mirelay.contributor.check import findings, practice
 from mirelay.contributor.requirements import Limits
 from mirelay.contributor.trainer import Trainer
-from mirelay.contributor.turn_machine import StopMode
 from mirelay.contributor.work import fetch_terms
-from mirelay.protocol.api import QueueState
-from mirelay.protocol.commands import WithdrawalCause
 from tests.contributor.scripted import CrashingContributor
-from tests.contributor.test_core import Device
 from tests.contributor.test_findings import RESULT, TERMS
-
-
-def create_holder(**times):
-    device = Device()
-    budget = device.results[effects.StartSession]
-    device.results[effects.StartSession] = dataclasses.replace(budget, required_step_count=32)
-    device.become_holder(**times)
-    return device
 
 
 @pytest.fixture
@@ -35,34 +22,6 @@ async def trainer(network):
     trainer = Trainer(task, None, network.create_options().data_path)
     trainer.select_examples(np.empty(0, np.uint64))
     return trainer
-
-
-@pytest.mark.parametrize(("step_ms", "expected"), [(1000, 26), (100, 0)])
-def test_successor_postpones_only_required_steps_that_fit_the_shortest_slack(step_ms, expected):
-    device = Device(step_ms, max_step_count=32)
-    budget = device.results[effects.StartSession]
-    device.results[effects.StartSession] = dataclasses.replace(
-        budget, required_step_count=32, min_slack_ms=10_000
-    )
-    device.follow_version(0, position=3)
-    assert len(device.step_versions) == expected
-
-
-def test_late_holder_runs_the_required_steps():
-    device = create_holder(due_in_ms=5000)
-    device.run_effects()
-    assert len(device.step_versions) == 32
-    assert device.find_effect(effects.EncodeResult)
-
-
-@pytest.mark.parametrize("cause", [WithdrawalCause.STOPPED, WithdrawalCause.OUT_OF_TIME])
-def test_holder_without_the_required_steps_withdraws(cause):
-    device = create_holder(due_in_ms=10_000, slack_ms=10_500)
-    device.run_effects(20_000 if cause is WithdrawalCause.OUT_OF_TIME else 9000)
-    if cause is WithdrawalCause.STOPPED:
-        device.core.request_stop(StopMode.ORDERLY)
-    device.receive_reply(QueueState.ASSIGNED, turn=device.core.turn)
-    assert device.find_effect(effects.Withdraw).cause is cause
 
 
 async def test_startup_includes_the_steps_for_the_minimum_of_the_task(network, trainer):
@@ -116,7 +75,7 @@ async def test_practice_turn_runs_the_required_steps(network, monkeypatch):
         assert (await turn.run()).step_count == 10
 
 
-def test_check_fails_if_the_shortest_turn_exceeds_the_deadline():
+def test_check_fails_if_the_shortest_turn_exceeds_the_timeout():
     finding = findings.assess_speed(replace(RESULT, shortest_turn_s=291.0), TERMS)
     assert finding.verdict is findings.Verdict.FAILED
 

@@ -56,16 +56,16 @@ async def test_immediate_stop_submits_a_checked_and_uploaded_result(network):
                 self.can_submit.set()
             await super().submit_result(turn, result)
 
-    async with run_contributor(network, 0, InterruptedContributor) as holder:
-        assert await wait_for_settlement(network, holder) == (Outcome.PAID, 0)
+    async with run_contributor(network, 0, InterruptedContributor) as member:
+        assert await wait_for_settlement(network, member) == (Outcome.PAID, 0)
 
 
-async def test_holder_stops_after_the_self_check_and_the_submission(network):
-    async with run_contributor(network, 0, OrderlyContributor) as holder:
-        await holder.is_uploaded.wait()
-        await holder.begin_stop()
-        assert await wait_for_settlement(network, holder) == (Outcome.PAID, 0)
-    assert holder.count_used_examples() == EXAMPLES_PER_TURN
+async def test_member_stops_after_the_self_check_and_the_submission(network):
+    async with run_contributor(network, 0, OrderlyContributor) as member:
+        await member.is_uploaded.wait()
+        await member.begin_stop()
+        assert await wait_for_settlement(network, member) == (Outcome.PAID, 0)
+    assert member.count_used_examples() == EXAMPLES_PER_TURN
 
 
 async def test_second_cancellation_ends_the_wait_and_none_interrupts_the_cleanup():
@@ -93,7 +93,7 @@ async def test_second_cancellation_ends_the_wait_and_none_interrupts_the_cleanup
 
 
 @pytest.mark.parametrize("signal_delay_s", [0, 0.05])
-async def test_holder_submits_if_the_stop_signal_fails_its_step(network, signal_delay_s):
+async def test_member_submits_if_the_stop_signal_fails_its_step(network, signal_delay_s):
     class SignalledContributor(OrderlyContributor):
         async def run_step(self):
             if len(self.step_versions) == 2 * MIN_STEP_COUNT:
@@ -105,8 +105,8 @@ async def test_holder_submits_if_the_stop_signal_fails_its_step(network, signal_
     def raise_child_error():
         raise ChildProcessError("The task's child process exited with -15.")
 
-    async with run_contributor(network, 0, SignalledContributor) as holder:
-        assert await wait_for_settlement(network, holder) == (Outcome.PAID, 0)
+    async with run_contributor(network, 0, SignalledContributor) as member:
+        assert await wait_for_settlement(network, member) == (Outcome.PAID, 0)
 
 
 @pytest.mark.parametrize("method_name", ["verify_contribution", "take_turns"])

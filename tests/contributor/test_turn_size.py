@@ -1,11 +1,9 @@
 """Buffers do not shrink with a segment, and frozen tensors are not in it."""
 
-from dataclasses import replace
-
 import pytest
 
 from mirelay.cli.sessions import Session
-from mirelay.contributor.pacing import Pacer, TurnBudget, can_meet_deadline, estimate_latency_ms
+from mirelay.contributor.pacing import Pacer, TurnBudget
 from mirelay.contributor.requirements import LimitError, Limits
 from mirelay.contributor.trainer import Trainer
 from mirelay.contributor.work import fetch_terms
@@ -21,7 +19,7 @@ class InputLayer(nn.Identity):
 BUFFER_SOURCE = TABLE_SOURCE % 'self.register_buffer("table", table)'
 FROZEN_SOURCE = TABLE_SOURCE % "self.table = nn.Parameter(table, requires_grad=False)"
 BUDGET = TurnBudget(
-    interval_ms=2000, byte_count=10_000, fixed_byte_count=5000, uplink_bytes_per_s=1000
+    slot_ms=20_000, byte_count=10_000, fixed_byte_count=5000, uplink_bytes_per_s=1000
 )
 
 
@@ -50,22 +48,14 @@ async def test_check_and_limits_use_the_size_of_a_real_turn(tmp_path, source, is
                 assert (await session.verify_contribution(None)).name == "regression"
 
 
-async def test_uplink_that_cannot_carry_the_buffers_gets_no_turn(tmp_path):
+async def test_smallest_segment_includes_the_buffers(tmp_path):
     async with run_regression_network(tmp_path, BUFFER_SOURCE) as network:
         task, terms = (await network.client.get_genesis()).task, await fetch_terms(network.client)
     trainer = Trainer(task, tmp_path / "task.py", tmp_path / "private.npy")
     trainer.select_examples()
-    budget = replace(trainer.warm_up(terms), uplink_bytes_per_s=5000)
-    assert not can_meet_deadline(budget, terms.parameters.slack_ms)
-    assert estimate_latency_ms(budget) > 1000 * 4_000_000 / 5000
+    assert trainer.warm_up(terms).min_byte_count > 4_000_000
 
 
-@pytest.mark.parametrize(("due_in_ms", "expected"), [(20_000, 1), (7500, 0.5), (0, 0.24)])
-def test_byte_share_applies_only_to_the_bytes_that_can_shrink(due_in_ms, expected):
-    assert Pacer(BUDGET).compute_byte_share(due_in_ms, 10_000) == pytest.approx(expected)
-
-
-def test_late_holder_reserves_the_upload_of_the_buffers():
-    pacer = Pacer(BUDGET)
-    pacer.record_step(100)
-    assert not pacer.should_holder_train(due_in_ms=-2000, slack_ms=10_000)
+@pytest.mark.parametrize(("slot_elapsed_ms", "expected"), [(0, 1), (9500, 0.5), (20_000, 0.24)])
+def test_byte_share_applies_only_to_the_bytes_that_can_shrink(slot_elapsed_ms, expected):
+    assert Pacer(BUDGET).compute_byte_share(slot_elapsed_ms) == pytest.approx(expected)
