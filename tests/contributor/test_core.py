@@ -58,7 +58,8 @@ class Device:
         return next((effect for effect in planned if isinstance(effect, effect_type)), None)
 
     def finish_effect(self, effect_type, result=None):
-        assert (effect := self.find_effect(effect_type)) is not None
+        effect = self.find_effect(effect_type)
+        assert effect is not None
         self.core.handle_result(self.now_ms, effect, result)
 
     def run_effects(self, duration_ms=BUDGET.slot_ms):
@@ -143,7 +144,8 @@ def test_new_head_during_any_effect_gives_a_new_step_and_result(running_type):
     device.results |= dict.fromkeys(DELIVERY_TYPES, RESULT)
     del device.results[running_type]
     device.follow_version(slot=SlotState.SUBMIT)
-    assert (effect := device.find_effect(running_type)) is not None
+    effect = device.find_effect(running_type)
+    assert effect is not None
     device.receive_head(1, SlotState.SUBMIT)
     device.core.handle_result(device.now_ms, effect, RESULT)
     result = replace(RESULT, parent_hash="hash 1")

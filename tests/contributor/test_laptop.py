@@ -16,13 +16,19 @@ from mirelay.cli.sessions import Session
 from mirelay.contributor import battery
 from mirelay.contributor.account import join_network
 from mirelay.contributor.check.findings import Verdict
+from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.requirements import LimitError, Limits
 from mirelay.contributor.state import StateDirectory
 from mirelay.protocol.api import MAX_UPLOAD_CHUNK_BYTES, QueueState
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.pages import PaySummary
 from mirelay.simulation.cluster.processes import ProcessGroup
-from tests.contributor.network import run_in_background, run_network, write_dataset
+from tests.contributor.network import (
+    EXAMPLES_PER_TURN,
+    run_in_background,
+    run_network,
+    write_dataset,
+)
 from tests.contributor.scripted import (
     ScriptedContributor,
     wait_for_condition,
@@ -207,4 +213,4 @@ async def test_step_time_of_a_busy_machine_is_measured_again_at_the_next_call(ne
 
     state = await network.create_account()
     (turn,) = await network.contribute(state, network.create_options(), BusyContributor)
-    assert 0 < turn.latency_ms < 1e9
+    assert (turn.version, len(UsedExamples(state).ids)) == (1, EXAMPLES_PER_TURN)

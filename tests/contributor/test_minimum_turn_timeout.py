@@ -1,4 +1,4 @@
-"""The deadline of a turn keeps room for the task's `min_example_count`."""
+"""The timeout of a turn keeps room for the task's `min_example_count`."""
 
 import itertools
 
@@ -29,9 +29,8 @@ def write_specification(directory, **parameters):
     return replace(specification, parameters=parameters)
 
 
-async def fetch_deadline_ms(network):
-    parameters = await network.operator.fetch_parameters()
-    return parameters.interval_ms + parameters.slack_ms
+async def fetch_timeout_ms(network):
+    return (await network.operator.fetch_parameters()).turn_timeout_ms
 
 
 @pytest.fixture
@@ -49,20 +48,16 @@ async def network(tmp_path, monkeypatch):
 
 
 async def test_default_timeout_admits_a_slower_machine_at_every_depth(network):
-    assert await fetch_deadline_ms(network) == 4 * MINIMUM_TURN_MS
+    assert await fetch_timeout_ms(network) == 4 * MINIMUM_TURN_MS
     await network.operator.change_parameters({"pipeline_depth": 16}, "Test")
-    assert await fetch_deadline_ms(network) == 4 * MINIMUM_TURN_MS
+    assert await fetch_timeout_ms(network) == 4 * MINIMUM_TURN_MS
 
 
 async def test_change_that_excludes_every_machine_is_refused(network):
-    for values in (
-        {"turn_timeout_ms": 929_999},
-        {"pipeline_depth": 16, "turn_timeout_ms": 1_000_000},
-    ):
-        with pytest.raises(ConfigError, match="min_example_count"):
-            await network.operator.change_parameters(values, "Test")
-    await network.operator.change_parameters({"turn_timeout_ms": 930_000}, "Test")
-    assert await fetch_deadline_ms(network) == MINIMUM_TURN_MS
+    with pytest.raises(ConfigError, match="min_example_count"):
+        await network.operator.change_parameters({"turn_timeout_ms": MINIMUM_TURN_MS - 1}, "Test")
+    await network.operator.change_parameters({"turn_timeout_ms": MINIMUM_TURN_MS}, "Test")
+    assert await fetch_timeout_ms(network) == MINIMUM_TURN_MS
 
 
 async def test_recalibration_replaces_the_timing(network, tmp_path, monkeypatch):
@@ -70,19 +65,19 @@ async def test_recalibration_replaces_the_timing(network, tmp_path, monkeypatch)
     data = {"training_data": tmp_path / "training.npy", "secret_data": tmp_path / "secret.npy"}
     await recalibrate_network(network.operator, {}, "Test", step_count=12, **data)
     with pytest.raises(ConfigError, match=f"reserves {2 * MINIMUM_TURN_MS} ms"):
-        await network.operator.change_parameters({"turn_timeout_ms": 930_000}, "Test")
+        await network.operator.change_parameters({"turn_timeout_ms": MINIMUM_TURN_MS}, "Test")
 
 
 def test_explicit_timeout_that_excludes_every_machine_is_refused(tmp_path, monkeypatch):
     set_timings(monkeypatch, STEP_SECONDS)
-    with pytest.raises(ConfigError, match="need turn_timeout_ms=2370000"):
-        calibrate_model(write_specification(tmp_path, turn_timeout_ms=929_999))
+    with pytest.raises(ConfigError, match="need turn_timeout_ms=1920000"):
+        calibrate_model(write_specification(tmp_path, turn_timeout_ms=MINIMUM_TURN_MS - 1))
 
 
 def test_timings_under_a_passing_load_do_not_refuse_a_network(tmp_path, monkeypatch):
     set_timings(
         monkeypatch, *[5 * STEP_SECONDS] * 3, STEP_SECONDS
     )  # The calibration has the first.
-    specification = write_specification(tmp_path, turn_timeout_ms=930_000)
+    specification = write_specification(tmp_path, turn_timeout_ms=MINIMUM_TURN_MS)
     save_initial_model(calibrate_model(specification), tmp_path / "model")
     assert load_initial_model(specification, tmp_path / "model").minimum_turn_ms == MINIMUM_TURN_MS

@@ -207,6 +207,12 @@ async def test_poll_for_a_voided_turn_locks_no_further_deposit(network):
     """The void returns the ticket, and the revert restores the weights that the member holds."""
 
     class LaggingContributor(ScriptedContributor):
+        async def send_poll(self):
+            reply = await super().send_poll()
+            if self.core.turn and reply.turn is None:
+                await asyncio.sleep(1)  # The latency of the link.
+            return reply
+
         async def obtain_version(self, version):
             if version:
                 await asyncio.Event().wait()

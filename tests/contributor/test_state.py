@@ -1,4 +1,5 @@
 import pytest
+from msgspec.structs import replace
 
 from mirelay.client.checkpoint_file import CheckpointFileError
 from mirelay.contributor.state import StateDirectory, StateError
@@ -8,6 +9,7 @@ from mirelay.contributor.submission import (
     save_encoded_turn,
 )
 from mirelay.protocol.checkpoints import Checkpoint
+from mirelay.protocol.records import Turn
 from mirelay.protocol.tokens import Invite
 from mirelay.storage.files import DirectoryLockedError
 
@@ -77,15 +79,15 @@ def test_sequence_and_device_id_survive_restarts(state):
 def test_saved_turn_is_ignored_if_damaged_or_from_another_turn(tmp_path):
     path = tmp_path / "submission"
     encoded = EncodedTurn(3, "parent", (b"segment",), "hash", bytes(80))
-    assert load_encoded_turn(path, 3, "parent") is None
-    save_encoded_turn(path, encoded)
-    assert (load_encoded_turn(path, 3, "parent"), load_encoded_turn(path, 4, "parent")) == (
-        encoded,
-        None,
-    )
-    assert load_encoded_turn(path, 3, "other parent") is None
+    turn = Turn(3, "account", 0, "parent", 400, 0, 1, 0)
+    assert load_encoded_turn(path, turn) is None
+    save_encoded_turn(path, turn, encoded)
+    assert load_encoded_turn(path, turn) == encoded
+    assert load_encoded_turn(path, replace(turn, parent_hash="other parent")) is None
+    for name in ("turn_id", "parent_version", "recipe_revision", "assigned_ms"):
+        assert load_encoded_turn(path, replace(turn, **{name: 4})) is None
     content = path.read_bytes()
     for index, byte in enumerate(content):
         for mask in (1, 128):
             path.write_bytes(content[:index] + bytes([byte ^ mask]) + content[index + 1 :])
-            assert load_encoded_turn(path, 3, "parent") is None
+            assert load_encoded_turn(path, turn) is None

@@ -46,12 +46,12 @@ from mirelay.contributor.terms import (
 from mirelay.contributor.work import InsufficientDataError, WorkOptions
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import TaskSpecification
-from mirelay.protocol.records import Turn, TurnState
+from mirelay.protocol.records import Outcome, Turn, TurnState
 from mirelay.tasks.heap import use_single_arena
 
 # Unsuitable data or hardware fails every turn, so an unattended run stops.
 MAX_CONSECUTIVE_LOSS_COUNT = 3
-MAX_CONSECUTIVE_REFUSAL_COUNT = 12  # It includes the inconclusive ones.
+MAX_CONSECUTIVE_REFUSAL_COUNT = 12  # It includes dropouts and inconclusive refusals.
 _CONFIRMATION_TIMEOUT_S = 1.5
 
 
@@ -220,14 +220,14 @@ async def _fetch_requirements(client: NetworkClient) -> Requirements:
 
 
 class ReceiptPrinter:
-    """Prints each receipt, and ends the run after consecutive turns that lost credits."""
+    """Prints each receipt, and ends the run after consecutive unsuccessful turns."""
 
     def __init__(self, as_json: bool, print_text: Callable[[str], None] = click.echo) -> None:
         self.has_accepted_turn = False
         self._as_json = as_json
         self._print_text = print_text
         self._losses: dict[int, bool] = {}  # By turn id. A voided turn has no entry.
-        self._refusals: dict[int, bool] = {}  # By turn id, of the turns with a verdict.
+        self._failures: dict[int, bool] = {}  # Likewise.
 
     def __call__(self, turn: Turn) -> None:
         self._print_text(
@@ -243,15 +243,16 @@ class ReceiptPrinter:
             self._losses[turn.turn_id] = True
         elif turn.version is not None:
             self._losses[turn.turn_id] = False
-        if is_refused or turn.version is not None:
-            self._refusals[turn.turn_id] = is_refused
+        is_voided = turn.settlement is not None and turn.settlement.outcome is Outcome.VOIDED
+        if not is_voided:
+            self._failures[turn.turn_id] = turn.version is None
         for flags, max_count in (
             (self._losses, MAX_CONSECUTIVE_LOSS_COUNT),
-            (self._refusals, MAX_CONSECUTIVE_REFUSAL_COUNT),
+            (self._failures, MAX_CONSECUTIVE_REFUSAL_COUNT),
         ):
             runs = itertools.groupby(flags[turn_id] for turn_id in sorted(flags))
             if (count := max((sum(run) for _, run in runs), default=0)) >= max_count:
                 raise click.ClickException(
-                    f"Stopping after {count} consecutive turns that lost credits or were refused. "
+                    f"Stopping after {count} consecutive turns that failed. "
                     "Run `mirelay check DATA` to find the cause."
                 )

@@ -187,7 +187,8 @@ class ContributorCore:
                 usable_version = self._held_version if is_usable else None
                 # An effect whose error has caused the stop would fail before the withdrawal.
                 if self.stop_mode is not StopMode.IMMEDIATE or machine.needs_only_a_request:
-                    time_ms = self.estimate_time_ms(now_ms)
+                    # Ledger time stops in an outage, which must not shorten the training.
+                    time_ms = reply.time_ms + min(now_ms - self._reply_ms, reply.poll_interval_ms)
                     machine.plan_effects(now_ms, time_ms, usable_version)
             if self.stop_mode is None or (machine and self.stop_mode is StopMode.ORDERLY):
                 self._plan_download(reply)

@@ -77,10 +77,19 @@ class UsedExamples:
         packed_ids += self._map_content().packed_ids
         self._save_fields(packed_ids=np.unique(np.frombuffer(packed_ids, _ID_TYPE)).tobytes())
 
-    def add_submission(self, version: int, weights_hash: str, packed_ids: bytes) -> None:
-        """The ids count as used until `update_from_lineage`. A restart may repeat this call."""
+    def add_submission(
+        self, version: int, weights_hash: str, packed_ids: bytes, replaced_hash: str | None = None
+    ) -> None:
+        """The ids count as used until `update_from_lineage`. A restart may repeat this call.
+
+        `replaced_hash` is the weights hash of the same turn's previous, overtaken result.
+        """
         key = version, weights_hash
-        others = [item for item in self._map_content().submissions if item.version_key != key]
+        others = [
+            item
+            for item in self._map_content().submissions
+            if item.version_key != key and item.version_key[1] != replaced_hash
+        ]
         self._save_fields(submissions=(*others, _Submission(key, memoryview(packed_ids))))
 
     async def update_from_lineage(self, client: NetworkClient) -> None:
@@ -122,7 +131,7 @@ class UsedExamples:
         except ValueError as error:
             raise StateError(
                 f"Cannot read {self._path}: {error}. Restore it from a copy, or delete it and "
-                "continue with new data only, because a turn on used examples can cost credits."
+                "continue with new data only, because a turn on used examples earns nothing."
             ) from error
 
     def _save_fields(self, **changes: object) -> None:

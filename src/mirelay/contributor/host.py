@@ -77,6 +77,7 @@ class Contributor(Worker):
         self._max_deposit = 0
         self._trained_version: int | None = None  # The base of the last successful step.
         self._has_failed_step = False
+        self._saved_hash: str | None = None  # Of the session's newest checked result.
         self._max_hold_s = math.inf
 
     async def run(self, turn_count: int | None = None, max_deposit: int | None = None) -> None:
@@ -142,6 +143,7 @@ class Contributor(Worker):
         await self.follower.obtain_version(version)
 
     async def start_session(self, turn: Turn) -> TurnBudget:
+        self._saved_hash = None
         await self.refresh_dataset(ignores_new_files=True)  # Indexing could outlast the turn.
         terms, head = await fetch_terms(self.client, turn), self.follower.head
         _logger.info("Turn %d starts on weights %s.", turn.turn_id, head.weights_hash)
@@ -202,7 +204,7 @@ class Contributor(Worker):
         request = SubmitTurn(
             turn.turn_id,
             turn.parent_version,
-            turn.parent_hash,
+            result.parent_hash,
             result.references,
             result.weights_hash,
         )
@@ -281,8 +283,10 @@ class Contributor(Worker):
         if self.core.turn is None:  # An assigned turn may still succeed.
             await require_resources(self.client, self.device.directory)
         await self.load_trainer()
-        has_new_terms = self.has_trainer and await fetch_terms(self.client) != self.practice_terms
-        if self.core.turn is None and has_new_terms:
+        terms, budget = await fetch_terms(self.client), self.practice_budget
+        # The machine may have been busy during the measurement.
+        is_slow = budget.step_ms + budget.encode_ms > terms.parameters.slot_ms
+        if self.core.turn is None and (is_slow or terms != self.practice_terms):
             await self.measure_practice_budget()
         if self.core.turn is None or not self.client.link.uplink.is_measured:
             byte_count = self.practice_budget.byte_count // 2
@@ -327,16 +331,17 @@ class Contributor(Worker):
 
     async def _load_result(self, turn: Turn) -> EncodedTurn | None:
         path = self.device.directory.submission_path
-        return await asyncio.to_thread(load_encoded_turn, path, turn.turn_id, turn.parent_hash)
+        return await asyncio.to_thread(load_encoded_turn, path, turn)
 
     async def _check_and_save(self, turn: Turn, result: EncodedTurn) -> EncodedTurn:
         def save_result() -> None:
             # Before the submission, which can be accepted while this process is stopped.
             self.used_examples.add_submission(
-                turn.parent_version + 1, result.weights_hash, result.example_ids
+                turn.parent_version + 1, result.weights_hash, result.example_ids, self._saved_hash
             )
+            self._saved_hash = result.weights_hash
             try:
-                save_encoded_turn(self.device.directory.submission_path, result)
+                save_encoded_turn(self.device.directory.submission_path, turn, result)
             except OSError as error:
                 _logger.warning("A restart would have to train this turn again: %s", error)
 

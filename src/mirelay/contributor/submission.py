@@ -8,6 +8,7 @@ from blake3 import blake3
 
 from mirelay.client.transfers import describe_blob
 from mirelay.contributor.following import HeldVersion
+from mirelay.protocol.records import Turn
 from mirelay.protocol.types import BlobReference, Message
 from mirelay.storage.files import open_atomically
 from mirelay.weights.model_weights import Weights
@@ -26,7 +27,7 @@ class EncodedTurn(Message, frozen=True):
     segments: tuple[bytes, ...]
     weights_hash: str
     example_ids: bytes  # Of the examples that the turn read. They never leave this machine.
-    format_version: Literal[4] = 4  # Format 3 was saved before its self-check, so it is not used.
+    format_version: Literal[4] = 4
 
     @property
     def references(self) -> tuple[BlobReference, ...]:
@@ -52,24 +53,28 @@ def create_encoded_turn(
     ), child
 
 
-def save_encoded_turn(path: Path, encoded: EncodedTurn) -> None:
+def save_encoded_turn(path: Path, turn: Turn, encoded: EncodedTurn) -> None:
     content = msgspec.msgpack.encode(encoded)
     with open_atomically(path, mode=0o600) as file:
-        file.write(blake3(content).digest())
+        file.write(_compute_checksum(turn, content))
         file.write(content)
 
 
-def load_encoded_turn(path: Path, turn_id: int, parent_hash: str) -> EncodedTurn | None:
-    """Return None for a file that is missing, damaged or from another turn.
+def load_encoded_turn(path: Path, turn: Turn) -> EncodedTurn | None:
+    """Return None for a file that is missing, damaged, or of another turn or parent.
 
     Submitting damaged segments would forfeit the deposit, and training again costs nothing.
     """
     try:
         data = path.read_bytes()
-        checksum, content = data[:_CHECKSUM_BYTES], data[_CHECKSUM_BYTES:]
-        encoded = msgspec.msgpack.decode(content, type=EncodedTurn)
-    except (FileNotFoundError, msgspec.DecodeError, UnicodeError):
+    except FileNotFoundError:
         return None
-    # A ledger that was restored from a backup issues the same turn ids again.
-    is_current = (encoded.turn_id, encoded.parent_hash) == (turn_id, parent_hash)
-    return encoded if is_current and blake3(content).digest() == checksum else None
+    checksum, content = data[:_CHECKSUM_BYTES], data[_CHECKSUM_BYTES:]
+    if checksum != _compute_checksum(turn, content):
+        return None
+    return msgspec.msgpack.decode(content, type=EncodedTurn)
+
+
+def _compute_checksum(turn: Turn, content: bytes) -> bytes:
+    """It covers all of `turn`, since a restored ledger can issue its id again with other terms."""
+    return blake3(msgspec.msgpack.encode(turn)).update(content).digest()
