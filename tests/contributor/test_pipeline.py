@@ -210,6 +210,7 @@ async def test_poll_for_a_voided_turn_locks_no_further_deposit(network):
         async def send_poll(self):
             reply = await super().send_poll()
             if self.core.turn and reply.turn is None:
+                reply = await super().send_poll()  # As if the first reply were lost.
                 await asyncio.sleep(1)  # The latency of the link.
             return reply
 
