@@ -64,7 +64,7 @@ async def test_only_an_overdue_poll_of_turn_traffic_starts_probes(mock, client, 
 
 
 @pytest.mark.parametrize(
-    ("code", "is_holder", "is_hedging_expected"),
+    ("code", "is_member", "is_hedging_expected"),
     [
         (ErrorCode.OVERLOADED, False, False),
         (ErrorCode.OVERLOADED, True, True),
@@ -72,7 +72,7 @@ async def test_only_an_overdue_poll_of_turn_traffic_starts_probes(mock, client, 
     ],
 )
 async def test_only_overload_suspends_hedging_and_not_for_turn_traffic(
-    mock, client, code, is_holder, is_hedging_expected
+    mock, client, code, is_member, is_hedging_expected
 ):
     answer = answer_slowly(create_reply(QueueState.ASSIGNED))
 
@@ -81,7 +81,7 @@ async def test_only_overload_suspends_hedging_and_not_for_turn_traffic(
         await refuse_with(code)(request, handler)
 
     mock.intercept_all(answer)
-    if is_holder:
+    if is_member:
         await send_poll(client)
     assert await count_requests(mock, client.get_versions(0)) > 1
     mock.intercept_all(refuse_once)

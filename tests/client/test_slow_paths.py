@@ -129,8 +129,8 @@ async def test_upload_leaves_a_stalled_connection(mock, monkeypatch, replica_cou
     mock.intercept_all(forward_or_stall)
     mock.invite = Invite(mock.network_id, "", mock.invite.urls[:replica_count])
     async with mock.create_client() as client:
-        await client.submit_request(KEY, JoinQueue())  # A holder knows the leader.
-        await asyncio.wait_for(upload_segment(client, KEY, 1, DATA * 4), TIMEOUT_S)
+        await client.submit_request(KEY, JoinQueue())  # A member knows the leader.
+        await asyncio.wait_for(upload_segment(client, KEY, 1, 0, DATA * 4), TIMEOUT_S)
     assert mock.uploads[0] == DATA * 4
 
 

@@ -149,7 +149,7 @@ async def test_upload_restarts_on_a_new_leader_and_resumes_on_the_same_one(mock,
         return response
 
     mock.interceptors[0] = change_leader
-    reference = await upload_segment(client, key, 1, segment)
+    reference = await upload_segment(client, key, 1, 0, segment)
     assert reference == transfers.describe_blob(segment)
     assert 0 < len(mock.uploads[0]) < len(segment)
     assert mock.uploads[1] == segment

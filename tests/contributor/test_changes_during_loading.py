@@ -132,9 +132,8 @@ def custom_loader(create_worker, monkeypatch):
     return loader
 
 
-@pytest.mark.parametrize("file_count", [1, 2])
-async def test_turn_omits_a_file_that_existed_only_during_a_load(custom_loader, file_count):
-    worker, custom_loader.names = custom_loader.worker, ["draft.txt"] * file_count
+async def test_turn_omits_a_file_that_existed_only_during_a_load(custom_loader):
+    worker, custom_loader.names = custom_loader.worker, ["draft.txt"]
     await worker.load_trainer()
     await worker.refresh_dataset(ignores_new_files=True)
     assert len(worker.trainer.indices) == 4 * 128

@@ -10,9 +10,7 @@ from mirelay.contributor.state import StateDirectory
 from mirelay.contributor.terms import TermsError
 from mirelay.protocol.commands import JoinQueue
 from mirelay.protocol.errors import ErrorCode, RequestError
-from mirelay.protocol.reasons import Reason
 from mirelay.protocol.records import Outcome
-from mirelay.scheduling.leases import LeaseTable
 from tests.contributor.network import run_network
 from tests.contributor.scripted import ScriptedContributor
 from tests.contributor.test_commands import run_python
@@ -42,25 +40,26 @@ async def test_used_data_is_refused_before_the_first_ticket(network, tmp_path):
 
 @pytest.mark.parametrize("has_predecessor", [False, True])
 @pytest.mark.parametrize(
-    ("disruption", "outcome", "turn_ids"),
-    [(None, Outcome.ABANDONED, (1,)), (Reason("outage"), Outcome.VOIDED, (1, 2))],
+    ("outcome", "turn_ids"),
+    [(Outcome.ABANDONED, (2,)), (Outcome.VOIDED, (2, 3))],
 )
 async def test_turn_that_no_reply_showed_gets_its_receipt(
-    tmp_path, monkeypatch, disruption, outcome, turn_ids, has_predecessor
+    tmp_path, outcome, turn_ids, has_predecessor
 ):
-    monkeypatch.setattr(LeaseTable, "_find_disruption", lambda *arguments: disruption)
-
     refusals = [RequestError(ErrorCode.ACCOUNT_IN_USE, "In use.")] * has_predecessor
 
     class DisconnectedContributor(ScriptedContributor):
         async def send_poll(self):
             if refusals:
                 raise refusals.pop()
-            while (reply := await super().send_poll()).turn and reply.turn.turn_id == 1:
-                await asyncio.shield(network.wait_for_turn(1))
+            while (reply := await super().send_poll()).turn and reply.turn.turn_id == 2:
+                if outcome is Outcome.VOIDED:
+                    await network.operator.revert_version(1, "Test")
+                await asyncio.shield(network.wait_for_turn(2))
             return reply
 
     async with run_network(tmp_path) as network:
+        await network.contribute(await network.create_account("a"), network.create_options(seed=1))
         state = await network.create_account()
         if has_predecessor:
             await network.client.submit_request(state.load_key(), JoinQueue())

@@ -64,7 +64,7 @@ async def test_check_needs_no_voucher_and_names_each_remedy(network, tmp_path, m
     text = " ".join(format_report(report).split())
     assert "locks a deposit" in text and "reveals your mix of classes" in text
     assert "No turn is settled yet" in text
-    paid_report = replace(report, pay=PaySummary(7, 4, 50, 2, 20, 1, 400))
+    paid_report = replace(report, pay=PaySummary(7, 4, 50, 1, 400))
     assert "last 7 turns, 4 were paid, with a mean reward of 12.5, and 1 lost" in " ".join(
         format_report(paid_report).split()
     )

@@ -14,8 +14,8 @@ from tests.operator.regression_network import write_regression_specification
 
 MINIMUM_SOURCE = "RegressionTask.min_example_count = 1024"
 RECIPE = {"learning_rate": 0.003, "batch_size": 32}
-STEP_SECONDS = 10
-MINIMUM_TURN_MS = 480_000  # 32 steps, with the contributor's margin of 1.5.
+STEP_SECONDS = 20
+MINIMUM_TURN_MS = 960_000  # 32 steps, with the contributor's margin of 1.5.
 
 
 def set_timings(monkeypatch, *seconds):
@@ -70,7 +70,7 @@ async def test_recalibration_replaces_the_timing(network, tmp_path, monkeypatch)
 
 def test_explicit_timeout_that_excludes_every_machine_is_refused(tmp_path, monkeypatch):
     set_timings(monkeypatch, STEP_SECONDS)
-    with pytest.raises(ConfigError, match="need turn_timeout_ms=1920000"):
+    with pytest.raises(ConfigError, match="need turn_timeout_ms=3840000"):
         calibrate_model(write_specification(tmp_path, turn_timeout_ms=MINIMUM_TURN_MS - 1))
 
 

@@ -88,7 +88,7 @@ async def test_ctrl_z_suspends_only_when_allowed(tmp_path):
         assert os.WIFSTOPPED(status)
 
 
-async def test_closing_the_terminal_during_a_turn_costs_the_withdrawal_fee(network):
+async def test_closing_the_terminal_during_a_turn_withdraws_it_at_no_cost(network):
     state, (primary, secondary) = await network.create_account(), os.openpty()
     arguments = ["contribute", network.create_options().data_path, "--allow-battery"]
     process = await asyncio.create_subprocess_exec(
@@ -109,4 +109,4 @@ async def test_closing_the_terminal_during_a_turn_costs_the_withdrawal_fee(netwo
         os.close(secondary)
     assert await asyncio.wait_for(process.wait(), TIMEOUT_S) == 128 + signal.SIGHUP
     settlement = (await network.wait_for_turn(1)).settlement
-    assert (settlement.reason_code, settlement.forfeited) == ("withdrawn", 10)
+    assert (settlement.reason_code, settlement.forfeited) == ("withdrawn", 0)

@@ -31,9 +31,9 @@ BUDGET = TurnBudget(
 async def test_check_and_limits_use_the_size_of_a_real_turn(tmp_path, source, is_refused):
     async with run_regression_network(tmp_path, source) as network:
         state, data_path = await network.create_account(), tmp_path / "private.npy"
-        # The buffer needs 80,000 bytes/s up, and the frozen table would need 1,900 down.
+        # The buffer needs 13,400 bytes/s up, and the frozen table would need 1,900 down.
         limits = (
-            Limits(upload_bytes_per_s=20_000) if is_refused else Limits(download_bytes_per_s=1000)
+            Limits(upload_bytes_per_s=10_000) if is_refused else Limits(download_bytes_per_s=1000)
         )
         with state.lock_device() as device:
             report = await Session(
