@@ -53,7 +53,7 @@ async def test_network_is_changed_closed_and_paid_out(start_network, tmp_path):
         ("depsit=1", "the nearest valid key is `deposit`"),
         ("deposit=many", "$.deposit"),
         ("max_reward=400", "Cheating pays"),
-        ("turn_timeout_ms=1001", "An upload cannot fit"),
+        ("slot_ms=1", "slot_ms=1 must be at least 500"),
         ("centibits_per_parameter=100", "part of the calibration"),
     ):
         arguments = ("set", assignment, "--explanation", "")

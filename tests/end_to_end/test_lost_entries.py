@@ -10,7 +10,7 @@ import pytest
 from mirelay.client.errors import HistoryDivergedError
 from mirelay.client.network_client import NetworkClient
 from mirelay.operator.payouts import export_payouts
-from mirelay.protocol import commands, rules_versions
+from mirelay.protocol import commands
 from mirelay.protocol.checkpoints import Checkpoint
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Role
@@ -93,31 +93,6 @@ async def test_request_from_the_first_restore_of_a_backup_is_not_replayed(
     async with NetworkClient(network.invite) as client:
         with pytest.raises(HistoryDivergedError):
             await client.submit_signed(message)
-
-
-@pytest.mark.parametrize("replica_count", [1, 3])
-async def test_rules_2_refuse_a_lost_request_after_an_identical_cold_start(
-    start_network, monkeypatch, replica_count
-):
-    with monkeypatch.context() as patch:
-        patch.setattr(rules_versions, "MAX_RULES_VERSION", 2)  # Of the genesis entry.
-        network = await start_network(replica_count)
-    key = (await network.add_contributor()).key
-    await back_up_network(network)
-    await restore_network(network)
-    messages = [await commit_request(network, key, commands.WithdrawCredits(5, "old"))]
-    async with network.operator.create_client() as client:
-        (entry,) = await client.get_ledger((await client.get_status()).cold_start_index, 1)
-    request, checkpoint = commands.WithdrawCredits(5, "old"), Checkpoint(entry.index, entry.hash)
-    messages.append(key.sign(network.invite.network_id, Purpose.REQUEST, request, checkpoint))
-
-    await restore_network(network)
-    async with NetworkClient(network.invite) as client:
-        with pytest.raises(RequestError, match="may have lost entries"):
-            await client.submit_signed(messages[1])
-        with pytest.raises(HistoryDivergedError):
-            await client.submit_signed(messages[0])
-    await commit_request(network, key, commands.WithdrawCredits(7, "new"), reads_first=False)
 
 
 async def test_published_keyless_voucher_is_refused_and_can_be_reissued(start_network):

@@ -4,13 +4,12 @@ import pytest
 
 from mirelay.protocol import commands, events
 from mirelay.protocol.commands import GateDecision
-from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.errors import ErrorCode
 from mirelay.protocol.records import Outcome
-from tests.support.findings import HARM
 from tests.support.models import POOL_FUNDING
 from tests.support.networks import INITIAL_BALANCE, list_events
 
-DEPOSIT, REWARD, WITHDRAWAL_FEE, BOND = 400, 100, 10, 100
+DEPOSIT, REWARD, BOND = 400, 100, 100
 UNREACHED_WINDOW_MS = 3_600_000
 
 
@@ -20,12 +19,6 @@ async def check_settlement(network, contributor, turn_id, outcome, *, reward=0, 
     assert (settlement.forfeited, settlement.refunded) == (forfeited, DEPOSIT - forfeited)
     await network.audit_ledger()
     assert await contributor.get_balance() == INITIAL_BALANCE + reward - forfeited
-
-
-async def get_refusal_code(contributor, request):
-    with pytest.raises(RequestError) as refusal:
-        await contributor.send_request(request)
-    return refusal.value.code
 
 
 async def test_offline_holder_is_paid_after_the_window_and_withdraws(start_network):
@@ -39,7 +32,7 @@ async def test_offline_holder_is_paid_after_the_window_and_withdraws(start_netwo
 
     total = INITIAL_BALANCE + REWARD
     excess = commands.WithdrawCredits(total + 1, "payee")
-    assert await get_refusal_code(holder, excess) is ErrorCode.INSUFFICIENT_FUNDS
+    assert await holder.try_request(excess) is ErrorCode.INSUFFICIENT_FUNDS
     withdrawal = commands.WithdrawCredits(total, "payee")
     assert await holder.send_request(withdrawal) == await holder.send_request(withdrawal)
     (event,) = list_events(await network.audit_ledger(), events.CreditsWithdrawn)
@@ -58,9 +51,9 @@ async def test_closed_window_refuses_challenges_and_pays_only_after_the_audit(st
     while (head := await network.client.get_head()).time_ms < turn.window_end_ms:
         await network.client.get_head(min_index=head.ledger_index + 1)
     challenge = commands.OpenChallenge(turn.turn_id, BOND)
-    assert await get_refusal_code(holder, challenge) is ErrorCode.WINDOW_CLOSED
+    assert await holder.try_request(challenge) is ErrorCode.WINDOW_CLOSED
     withdrawal = commands.WithdrawCredits(INITIAL_BALANCE - DEPOSIT + 1, "payee")
-    assert await get_refusal_code(holder, withdrawal) is ErrorCode.INSUFFICIENT_FUNDS
+    assert await holder.try_request(withdrawal) is ErrorCode.INSUFFICIENT_FUNDS
     await network.validator.report_audit(turn.turn_id)
     await check_settlement(network, holder, turn.turn_id, Outcome.PAID, reward=REWARD)
 
@@ -86,20 +79,18 @@ async def test_rejected_turn_forfeits_its_deposit_and_only_accepted_segments_are
     assert (turn.version, [response.body]) == (1, (await holder.encode_delta(turn))[0])
 
 
-async def test_refused_turn_forfeits_only_if_its_harm_is_confirmed(start_network):
+async def test_refused_turns_keep_their_deposits_and_the_second_returns_later(start_network):
     network = await start_network()
-    for finding, outcome, amount in (
-        (HARM, Outcome.REJECTED, DEPOSIT),
-        (None, Outcome.ABANDONED, WITHDRAWAL_FEE),
-    ):
-        holder = await network.add_contributor()
+    holder, turns = await network.add_contributor(), []
+    for _ in range(2):
         turn = await holder.start_turn()
         await holder.submit_turn(turn)
         await network.validator.report_gate(turn.turn_id, GateDecision.REFUSE)
-        await network.validator.report_confirmation(turn.turn_id, finding)
-        settlement = await network.wait_for_settlement(turn.turn_id)
-        assert (settlement.outcome, settlement.forfeited) == (outcome, amount)
-    await network.audit_ledger()
+        await check_settlement(network, holder, turn.turn_id, Outcome.ABANDONED)
+        turns.append(await network.client.get_turn(turn.turn_id))
+    delays_ms = [turn.settlement.time_ms - turn.refusal.time_ms for turn in turns]
+    assert delays_ms[0] == 0
+    assert delays_ms[1] >= (await network.client.get_status()).parameters.turn_duration_ms
 
 
 async def test_overturned_turn_voids_its_successor(start_network):
@@ -134,31 +125,28 @@ async def test_upheld_challenge_overturns_the_turn_and_a_failed_one_costs_its_bo
     assert (head.version, head.weights_hash) == (2, turn.parent_hash)
 
 
-async def test_withdrawn_turn_is_abandoned_for_a_small_fee(start_network):
+async def test_withdrawn_turn_keeps_its_deposit(start_network):
     network = await start_network()
     holder = await network.add_contributor()
     turn_id = (await holder.start_turn()).turn_id
     await holder.send_request(commands.WithdrawTurn(turn_id))
-    await check_settlement(network, holder, turn_id, Outcome.ABANDONED, forfeited=WITHDRAWAL_FEE)
+    await check_settlement(network, holder, turn_id, Outcome.ABANDONED)
 
 
-@pytest.mark.parametrize("cause", ["heartbeat", "submission"])
-async def test_expired_turn_that_delayed_nobody_is_abandoned_for_a_small_fee(start_network, cause):
+@pytest.mark.parametrize("cause", ["heartbeat", "ready", "submission"])
+async def test_expired_turn_keeps_its_deposit(start_network, cause):
     parameters = {"lease_ms": 2000} if cause == "heartbeat" else {"turn_timeout_ms": 1500}
     network = await start_network(**parameters)
     holder, non_holder = await network.add_contributor(), await network.add_contributor()
     non_holder.start_polling()
-    while True:
-        turn_id = (await holder.start_turn()).turn_id
-        if cause == "heartbeat":
-            await holder.stop_polling()
-        settlement = await network.wait_for_settlement(turn_id)
-        # A leader that stalls on a loaded machine must void the turn instead. That is free, so
-        # the final balance below also checks every voided turn.
-        if settlement.outcome is not Outcome.VOIDED or turn_id == 10:
-            break
-    assert f"No {cause} arrived" in settlement.explanation
-    await check_settlement(network, holder, turn_id, Outcome.ABANDONED, forfeited=WITHDRAWAL_FEE)
+    turn_id = (await holder.start_turn()).turn_id
+    if cause == "heartbeat":
+        await holder.stop_polling()
+    elif cause == "submission":
+        await holder.wait_for_slot()
+    settlement = await network.wait_for_settlement(turn_id)
+    assert cause in settlement.explanation
+    await check_settlement(network, holder, turn_id, Outcome.ABANDONED)
 
 
 async def test_submission_without_a_validator_is_voided(start_network):
@@ -168,4 +156,4 @@ async def test_submission_without_a_validator_is_voided(start_network):
     await network.validator.stop_polling()
     await holder.submit_turn(turn)
     await check_settlement(network, holder, turn.turn_id, Outcome.VOIDED)
-    assert (await network.client.get_account(holder.account_id)).ticket.has_priority
+    assert (await network.client.get_account(holder.account_id)).ticket.number == turn.ticket_number

@@ -51,7 +51,7 @@ class Probe:
         return await self.check_refusal(code, cause, "POST", path, data=data, **options)
 
     async def check_upload(self, code, cause, key, segment, data):
-        declaration = self.sign(key, api.UploadDeclaration(1, segment), Purpose.UPLOAD)
+        declaration = self.sign(key, api.UploadDeclaration(1, 0, segment), Purpose.UPLOAD)
         headers = {api.UPLOAD_HEADER: msgspec.json.encode(declaration).decode()}
         await self.check_refusal(code, cause, "PUT", "/v1/segments", headers=headers, data=data)
 
@@ -111,14 +111,18 @@ async def test_oversized_requests(probe):
     oversized = BlobReference("1" * 64, max_bytes + 1)
     await probe.check_upload(code, str(max_bytes), key, oversized, b"x")
     await probe.check_upload(code, "4 bytes", key, describe_blob(b"data"), b"longer")
-    submission = probe.sign(key, commands.SubmitTurn(1, (oversized,), "1" * 64))
+    submission = probe.sign(
+        key, commands.SubmitTurn(1, 0, probe.turn.parent_hash, (oversized,), "1" * 64)
+    )
     await probe.check_request(code, "max_upload_bytes", submission)
 
 
 async def test_segment_that_differs_from_its_hash_cannot_be_submitted(probe):
     key, segment = probe.holder.key, describe_blob(b"data")
     await probe.check_upload(ErrorCode.HASH_MISMATCH, segment.hash, key, segment, b"atad")
-    submission = probe.sign(key, commands.SubmitTurn(1, (segment,), "1" * 64))
+    submission = probe.sign(
+        key, commands.SubmitTurn(1, 0, probe.turn.parent_hash, (segment,), "1" * 64)
+    )
     await probe.check_request(ErrorCode.SEGMENT_MISSING, segment.hash, submission)
     await probe.holder.submit_turn(probe.turn)
 

@@ -119,7 +119,7 @@ async def test_lease_that_expires_across_a_leader_change_costs_nothing(start_net
     turn = await holder.start_turn()
     kill_replicas(network, [await network.cluster.wait_until_serving()])
     await holder.stop_polling()
-    assert (await network.wait_for_settlement(turn.turn_id)).outcome is Outcome.VOIDED
+    assert (await network.wait_for_settlement(turn.turn_id)).refunded == turn.deposit
     await network.audit_ledger()
     assert await holder.get_balance() == INITIAL_BALANCE
 

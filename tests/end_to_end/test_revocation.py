@@ -1,7 +1,6 @@
 """A replacement revokes the running keys, also after a restore or an interruption."""
 
 import asyncio
-import re
 import shutil
 from collections import Counter
 from contextlib import asynccontextmanager
@@ -21,18 +20,19 @@ from mirelay.contributor.state import StateDirectory
 from mirelay.operator.administration import Operator
 from mirelay.operator.diagnosis import list_findings
 from mirelay.operator.health import fetch_network_health
+from mirelay.operator.layout import RESTORE_MARKER_FILE
 from mirelay.operator.payouts import export_payouts
 from mirelay.operator.replacement import ReplacementError, replace_replica
 from mirelay.protocol import rules_versions
+from mirelay.protocol.commands import ActivateRules
 from mirelay.protocol.config_files import load_config
-from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.errors import RequestError
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig, ValidatorConfig
 from mirelay.protocol.tls_contexts import create_public_server_context
 from mirelay.protocol.types import encode_canonical_json
 from mirelay.simulation.cluster.local import reserve_replicas
 from mirelay.validator.connection import create_validator_client
-from tests.contributor.network import run_in_background
 from tests.end_to_end.test_replacement import replace_stub_validator, start_successor
 from tests.support.commands import run_mirelay_process
 from tests.support.networks import WRITE_COUNTER_FILE
@@ -58,20 +58,6 @@ async def replace_running_replica(network, index, name, address=None):
     assert await asyncio.to_thread(old_process.wait, TIMEOUT_S) == 1
     await start_successor(network, index, directory)
     return member
-
-
-async def replace_with_remedy(operator, create_replacement):
-    """Rules 2 must refuse before any change, and name a command that ends the refusal."""
-    async with operator.create_client(uses_checkpoint=False) as client:
-        if (await client.get_status()).rules_version == 2:
-            members = (await client.get_network()).members
-            with pytest.raises(ReplacementError, match="cannot revoke") as refusal:
-                await create_replacement()
-            assert (await client.get_network()).members == members
-            arguments = re.search("`mirelay (.*)`", str(refusal.value))[1].split()
-            result = await run_mirelay_process(*arguments, "-d", operator.directory)
-            assert result[0] == 0, result
-    return await create_replacement()
 
 
 async def poll_as_validator(directory):
@@ -110,65 +96,39 @@ async def serve_revoked_certificate(config, port, description):
         await server.close()
 
 
-@pytest.fixture(params=[2, 3], ids=["rules 2", "rules 3"])
-def start_with_rules(request, start_network, monkeypatch):
-    async def start_replicas(replica_count):
-        with monkeypatch.context() as patch:
-            patch.setattr(rules_versions, "MAX_RULES_VERSION", request.param)
-            return await start_network(replica_count)
-
-    return start_replicas
-
-
-async def test_repeated_replica_replacement_revokes_the_lost_generations(start_with_rules):
-    network = await start_with_rules(3)
+async def test_repeated_replica_replacement_revokes_the_lost_generations(start_network):
+    network = await start_network(3)
     await back_up_network(network)
     for name in ("first", "second"):
         lost_member = await replace_running_replica(network, 2, name)
     await restore_network(network)
     (network.operator.directory / "issued-replicas.json").unlink(missing_ok=True)
     await network.operator.accept_restore()
-    directory = network.cluster.layout.get_node_directory(Role.VALIDATOR, 0)
-    await poll_as_validator(directory)
-
-    async def keep_polling():  # An activation needs a recent report.
-        while True:
-            await poll_as_validator(directory)
-
-    async with run_in_background(keep_polling()):
-        member = await replace_with_remedy(
-            network.operator, lambda: replace_running_replica(network, 2, "third")
-        )
+    member = await replace_running_replica(network, 2, "third")
     assert member.generation > lost_member.generation
 
 
-async def test_repeated_validator_replacement_revokes_the_lost_generation(
-    start_with_rules, tmp_path
-):
-    network, secret_path = await start_with_rules(1), tmp_path / "secret_data.txt"
+async def test_repeated_validator_replacement_revokes_the_lost_generation(start_network, tmp_path):
+    network, secret_path = await start_network(1), tmp_path / "secret_data.txt"
     await back_up_network(network)
     operator = copy_operator(network)
     await replace_stub_validator(network.operator, 0, tmp_path / "first", secret_path)
     await restore_network(network)
     with pytest.raises(RequestError, match="lacks generation 1 of validator 0"):
         await poll_as_validator(tmp_path / "first")
-    await replace_with_remedy(
-        operator, lambda: replace_stub_validator(operator, 0, tmp_path / "second", secret_path)
-    )
+    await replace_stub_validator(operator, 0, tmp_path / "second", secret_path)
     with pytest.raises(RequestError, match="validator 0 was replaced"):
         await poll_as_validator(tmp_path / "first")
     assert await poll_as_validator(tmp_path / "second") is None
 
 
-async def test_generation_that_nobody_remembers_is_revoked(start_with_rules, tmp_path):
-    network, secret_path = await start_with_rules(1), tmp_path / "secret_data.txt"
+async def test_generation_that_nobody_remembers_is_revoked(start_network, tmp_path):
+    network, secret_path = await start_network(1), tmp_path / "secret_data.txt"
     await back_up_network(network)
     operator = copy_operator(network)
     await replace_stub_validator(network.operator, 0, tmp_path / "first", secret_path)
     await restore_network(network)
-    await replace_with_remedy(
-        operator, lambda: replace_stub_validator(operator, 0, tmp_path / "second", secret_path)
-    )
+    await replace_stub_validator(operator, 0, tmp_path / "second", secret_path)
     with pytest.raises(RequestError, match="validator 0 was replaced"):
         await poll_as_validator(tmp_path / "first")
 
@@ -322,23 +282,18 @@ async def test_accepted_restore_admits_the_keys_that_the_network_runs_on(start_n
         assert (await client.get_replica_status(2)).is_serving
 
 
-@pytest.mark.parametrize("start_with_rules", [2], indirect=True)
-async def test_rules_2_replace_a_validator_after_a_lost_high_generation(start_with_rules, tmp_path):
-    network, secret_path = await start_with_rules(1), tmp_path / "secret_data.txt"
+async def test_validator_is_replaced_after_a_lost_high_generation(start_network, tmp_path):
+    network, secret_path = await start_network(1), tmp_path / "secret_data.txt"
     await network.validator.stop_polling()
     with mock.patch.object(GenerationFile, "load_generations", autospec=True) as load_generations:
         load_generations.side_effect = lambda file: Counter(
             {0: 10**9 * ("validator" in file._path.name)}
         )
-        member = await replace_with_remedy(
-            network.operator,
-            lambda: replace_stub_validator(network.operator, 0, tmp_path / "new", secret_path),
-        )
+        member = await replace_stub_validator(network.operator, 0, tmp_path / "new", secret_path)
     assert member.generation > 10**9
     assert await poll_as_validator(tmp_path / "new") is None
 
 
-@pytest.mark.parametrize("start_with_rules", [2], indirect=True)
 @pytest.mark.parametrize(
     ("exempt_members", "message"),
     [
@@ -348,14 +303,15 @@ async def test_rules_2_replace_a_validator_after_a_lost_high_generation(start_wi
     ],
 )
 async def test_activation_exempts_only_named_members_and_no_majority(
-    start_with_rules, exempt_members, message
+    start_network, exempt_members, message
 ):
-    network = await start_with_rules(3)
+    network = await start_network(3)
     await back_up_network(network)
     await restore_network(network)
     await network.operator.accept_restore()
     with pytest.raises(RequestError, match=message):
-        await network.operator.activate_rules(exempt_members)
+        request = ActivateRules(rules_versions.MAX_RULES_VERSION + 1, exempt_members)
+        await network.operator._submit_request(request)
 
 
 async def test_repetition_of_a_completed_replacement_says_so(start_network, tmp_path):
@@ -367,35 +323,26 @@ async def test_repetition_of_a_completed_replacement_says_so(start_network, tmp_
     assert await poll_as_validator(tmp_path / "new") is None
 
 
-@pytest.mark.parametrize("start_with_rules", [2], indirect=True)
-async def test_replica_of_an_earlier_release_hides_no_restore(start_with_rules, tmp_path):
-    network, secret_path = await start_with_rules(1), tmp_path / "secret_data.txt"
+async def test_replica_of_an_earlier_release_hides_no_restore(start_network, tmp_path):
+    network, secret_path = await start_network(1), tmp_path / "secret_data.txt"
     await back_up_network(network)
     get_status = NetworkClient.get_status
 
     async def get_earlier_status(client):
-        return replace(await get_status(client), cold_start_index=0)
+        return replace(await get_status(client), rules_version=2, cold_start_index=0)
 
     operator = copy_operator(network)
     with mock.patch.object(NetworkClient, "get_status", get_earlier_status):
         await replace_stub_validator(network.operator, 0, tmp_path / "first", secret_path)
         await restore_network(network)
-        with pytest.raises(ReplacementError, match="cannot revoke"):
-            await replace_stub_validator(operator, 0, tmp_path / "second", secret_path)
-
-    error = RequestError(ErrorCode.MALFORMED_REQUEST, "Object contains unknown field")
-    with (
-        mock.patch.object(NetworkClient, "submit_request", side_effect=error),
-        pytest.raises(ValueError, match=r"earlier release.*block its internal port"),
-    ):
-        await operator.activate_rules(("validator-0",))
+        await replace_stub_validator(operator, 0, tmp_path / "second", secret_path)
+    with pytest.raises(RequestError, match="validator 0 was replaced"):
+        await poll_as_validator(tmp_path / "first")
 
 
-@pytest.mark.parametrize("start_with_rules", [2], indirect=True)
-async def test_accepted_rollback_prevents_a_revocation_under_rules_2(start_with_rules, tmp_path):
-    network = await start_with_rules(1)
-    await network.operator.accept_restore()  # The ledger has no cold start, as after a rollback.
-    with pytest.raises(ReplacementError, match="cannot revoke"):
-        await replace_stub_validator(
-            network.operator, 0, tmp_path / "new", tmp_path / "secret_data.txt"
-        )
+async def test_restore_marker_of_an_earlier_release_skips_generations(start_network, tmp_path):
+    network, secret_path = await start_network(1), tmp_path / "secret_data.txt"
+    await network.validator.stop_polling()
+    (network.operator.directory / RESTORE_MARKER_FILE).touch()
+    member = await replace_stub_validator(network.operator, 0, tmp_path / "new", secret_path)
+    assert member.generation > 10**9

@@ -47,7 +47,7 @@ def list_valid_requests(driver):
         (UNREGISTERED, driver.create_voucher(500).create_request(UNREGISTERED.public_key)),
         (CHALLENGER, commands.JoinQueue()),
         (CHALLENGER, commands.LeaveQueue()),
-        (HOLDER, create_submission(2)),
+        (HOLDER, create_submission(2, driver.state.head)),
         (HOLDER, commands.WithdrawTurn(2)),
         (SUCCESSOR, commands.WithdrawCredits(5, "reference")),
         (HOLDER, commands.OpenChallenge(1, 1000, "evidence")),
@@ -73,7 +73,7 @@ def list_valid_requests(driver):
 
 def test_mutated_envelope_is_refused_unless_its_content_is_unchanged():
     driver = create_busy_ledger()
-    message = driver.sign(HOLDER, create_submission(2))
+    message = driver.sign(HOLDER, create_submission(2, driver.state.head))
     for generator in iterate_generators(2000):
         try:
             data = mutate_json(generator, msgspec.json.encode(message))

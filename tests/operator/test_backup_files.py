@@ -127,8 +127,11 @@ def test_damaged_log_is_set_aside_and_does_not_block_later_backups(backup, damag
 
 @pytest.mark.parametrize("may_lack_release", [True, False])
 def test_rules_2_back_up_a_refused_turn_without_its_abandoned_segment(
-    backup, tmp_path, may_lack_release
+    backup, tmp_path, monkeypatch, may_lack_release
 ):
+    """The patches write the entries of an earlier release, in which a refused turn stays open."""
+    monkeypatch.setattr("mirelay.protocol.rules_versions.MIN_RULES_VERSION", 2)
+    monkeypatch.setattr("mirelay.ledger.machine.abandon_refused_turns", lambda state: [])
     content = b"weights"
     weights = BlobReference(blake3(content).hexdigest(), len(content))
     genesis = create_genesis()
@@ -137,6 +140,7 @@ def test_rules_2_back_up_a_refused_turn_without_its_abandoned_segment(
         driver = LedgerDriver.create_funded(rules_version=2)
     driver.submit_turn(HOLDER, turn_id := driver.start_turn())
     driver.report_gate(turn_id, GateDecision.REFUSE)
+    monkeypatch.undo()
     source, count = DataDirectory(tmp_path / "source"), len(driver.entries)
     (tmp_path / "weights").write_bytes(content)
     BlobStore(source.blob_directory).put_file(tmp_path / "weights")

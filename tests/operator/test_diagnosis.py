@@ -12,7 +12,7 @@ NOW_S = 10**9
 BOOKS = api.Books(10**8, 0, 0, 10**8, 0, 0, 0)
 VALIDATOR = api.ValidatorStatus(0, True, None, NOW_S + CERTIFICATE_WARNING_S)
 REPLICA = api.ReplicaStatus(0, True, True, 0, 1, 9, 9, free_disk_bytes=10**12)
-SCHEDULER = api.SchedulerStatus((VALIDATOR,), 0, None, online_ticket_count=2, ready_count=1)
+SCHEDULER = api.SchedulerStatus((VALIDATOR,), 0, online_ticket_count=2, ready_count=1)
 NETWORK = api.NetworkStatus(
     name="test",
     version=3,
@@ -56,7 +56,6 @@ def list_codes(health):
         ("scheduler", {"ready_count": 0, "has_recent_turn": True}, ""),
         ("scheduler", {"is_clock_stopped": True}, "NOT_COMMITTING"),
         ("scheduler", {"ready_count": 0, "is_new_leader": True}, "LEADER_PENDING"),
-        ("scheduler", {"silent_turn_id": 4, "pending_turn_count": 1}, "HOLDER_SILENT"),
         ("validator", {"is_online": False}, "NO_VALIDATOR validator_offline"),
         ("validator", {"is_online": False, "problem": ""}, "NO_VALIDATOR validator_misconfigured"),
         ("validator", {"certificate_expiry_s": NOW_S - 1}, "certificate_expired"),

@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.operator import recipes
-from mirelay.protocol import rules_versions
 from mirelay.protocol.commands import ChangeRecipe, OpenChallenge, RevertVersion
 from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.errors import RequestError
@@ -133,14 +132,6 @@ async def test_interrupted_revert_can_be_repeated(tmp_path, monkeypatch):
         with pytest.raises(RequestError, match="not a turn in the lineage"):
             await network.operator.revert_version(1, "Test")
         assert await fetch_state(network) == (3, 4, NARROW)
-
-
-async def test_revert_widens_the_limits_under_rules_2(tmp_path, monkeypatch):
-    monkeypatch.setattr(rules_versions, "MAX_RULES_VERSION", 2)  # Of the genesis entry.
-    async with run_recalibrated_network(tmp_path) as network:
-        assert (await network.client.get_status()).rules_version == 2
-        await network.operator.revert_version(1, "Test")
-        assert await fetch_state(network) == (3, 3, WIDE)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="F911: an overturn keeps the limits")

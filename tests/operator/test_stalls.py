@@ -14,7 +14,7 @@ from mirelay.contributor.account import AccountStatus
 from mirelay.protocol import api
 from mirelay.protocol.overview import LedgerOverview, Overview
 from mirelay.protocol.receipts import create_turn_receipt
-from mirelay.protocol.records import Turn, TurnRole, TurnState
+from mirelay.protocol.records import Turn, TurnState
 from mirelay.protocol.stalls import list_stalls
 from mirelay.replica.leadership import GRACE_PERIOD_MS, HANDOFF_GRACE_PERIOD_MS, LeadershipMonitor
 from mirelay.scheduling.clock import LedgerClock
@@ -27,7 +27,7 @@ CANDIDATE = replace(FOLLOWER, leader_id=None)
 LEADERLESS = replace(CANDIDATE, has_recent_leader=False)
 UNREADY_LEADER = replace(LEADER, is_leader=False, has_recent_leader=False)
 NEW_SCHEDULER = replace(SCHEDULER, validators=(), online_ticket_count=0, is_new_leader=True)
-TURN = Turn(1, "", 0, "", 400, 0, 1, 0, role=TurnRole.HOLDER)
+TURN = Turn(1, "", 0, "", 400, 0, 1, 0)
 
 
 def create_overview(leader=LEADER, source=FOLLOWER, scheduler=SCHEDULER, **status_fields):
@@ -156,7 +156,7 @@ def test_status_counts_down_only_while_ledger_time_runs(
         ([ADVANCING, ELECTION], None, 0, "Waiting in the queue"),
         ([NO_VALIDATOR, ELECTION], None, 0, "[no_validator]"),
         ([NO_VALIDATOR, ADVANCING], None, 0, "Waiting in the queue"),
-        ([NO_VALIDATOR], TURN, 0, "yours is the next version"),
+        ([NO_VALIDATOR], TURN, 0, "Turn 1: training."),
         ([NO_VALIDATOR], replace(TURN, state=TurnState.SUBMITTED), 0, "[no_validator]"),
         ([NO_MAJORITY] * 3, TURN, 60_000, "[no_majority]"),
         ([NO_VALIDATOR], None, 60_000, "does not answer"),

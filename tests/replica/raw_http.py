@@ -93,8 +93,8 @@ def format_signed(network, key, message):
     return format_request("POST", "/v1/presence" if is_presence else "/v1/requests", signed)
 
 
-def format_upload(network, key, turn_id, segment, chunk, offset=0, **fields):
-    declaration = api.UploadDeclaration(turn_id, segment, **fields)
+def format_upload(network, key, turn_id, segment, chunk, offset=0, parent_version=0):
+    declaration = api.UploadDeclaration(turn_id, parent_version, segment)
     signed = key.sign(network.invite.network_id, Purpose.UPLOAD, declaration)
     headers = {api.UPLOAD_HEADER: msgspec.json.encode(signed).decode()}
     return format_request("PUT", f"/v1/segments?offset={offset}", chunk, headers)

@@ -120,7 +120,7 @@ def test_turns_that_are_due_at_once_are_paid_in_entries_that_fit():
     for turn_id in range(2, turn_count + 1):
         state.turns[turn_id] = replace(turn, turn_id=turn_id)
         state._open_turn_ids.append(turn_id)
-        state._window_ends.append((turn.window_end_ms, turn_id))
+        state._release_times.append((turn.window_end_ms, turn_id))
         for get_account in (books.get_deposit_account, books.get_reserve_account):
             amount = state.balances.get_amount(get_account(1))
             state.balances.apply_transfer(Transfer(books.EXTERNAL, get_account(turn_id), amount))
@@ -170,16 +170,6 @@ def test_replaced_fork_includes_the_uncommitted_entries(monkeypatch):
         network.run_for(50)
     network.run_until(lambda: all(outcomes) and network.has_converged())
     assert len({receipt.ledger_index for (receipt,) in outcomes}) == 5
-
-
-def test_commit_of_a_promotion_does_not_count_toward_the_deadline():
-    network = create_distant_network()
-    core, plans = network.leader.process.core, iter([[commands.AssignTurn(HOLDER, 0)]])
-    for request in (commands.WithdrawTurn(1), commands.JoinQueue(nonce="second")):
-        network.commit_request(HOLDER, request)
-    core.proposer.scheduler.plan_commands = lambda: next(plans, [])
-    turn = network.run_until(lambda: core.get_ledger().state.turns.get(2))
-    assert core.proposer.scheduler.clock.time_ms == turn.promoted_ms
 
 
 def test_submission_that_waits_for_another_commit_keeps_its_arrival_time():

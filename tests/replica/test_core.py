@@ -21,6 +21,7 @@ from tests.deterministic.network_definition import (
     PARAMETERS,
     compute_hash,
     create_blob,
+    create_genesis,
     create_member,
     create_message,
 )
@@ -29,7 +30,7 @@ from tests.deterministic.world import World
 
 HOLDER = compute_hash("holder")
 SEGMENT = create_blob("segment")
-SUBMISSION = commands.SubmitTurn(1, (SEGMENT,), SEGMENT.hash)
+SUBMISSION = commands.SubmitTurn(1, 0, create_genesis(1).weights_hash, (SEGMENT,), SEGMENT.hash)
 
 
 class Network(World):
@@ -48,7 +49,7 @@ class Network(World):
         self.commit_request(HOLDER, commands.JoinQueue())
         self.propose_commands(commands.AssignTurn(HOLDER, 0))
         self.run_until(self.has_converged)
-        self.leader.process.put_segment(HOLDER, UploadDeclaration(1, SEGMENT))
+        self.leader.process.put_segment(HOLDER, UploadDeclaration(1, 0, SEGMENT))
 
     def post_request(self, signer, request):
         """Return a list that receives the outcome."""
@@ -109,18 +110,14 @@ def test_submission_commits_only_after_a_majority_stores_its_segment(network):
     assert outcomes[0].refusal is None
 
 
-@pytest.mark.parametrize(("cut_count", "expected"), [(0, ("abandoned", 10)), (2, ("voided", 0))])
-def test_holder_who_is_cut_off_with_a_minority_pays_nothing(cut_count, expected):
+@pytest.mark.parametrize("cut_count", [0, 2])
+def test_member_who_is_cut_off_with_a_minority_keeps_the_deposit(cut_count):
     network = Network(replica_count=5, lease_ms=4000)
-    core = network.leader.process.core
     for machine in network.followers[:cut_count]:
         machine.process.core.receive_message = lambda message, now_ms: None
-    for _ in range(80):
-        scheduler = core.proposer.scheduler  # A contributor on the majority side still polls.
-        scheduler.leases.record_acknowledgment(scheduler.clock.time_ms)
-        network.run_for(100)
-    settlement = core.get_ledger().state.turns[1].settlement
-    assert (settlement.outcome, settlement.forfeited) == expected
+    network.run_for(8000)
+    turn = network.leader.process.core.get_ledger().state.turns[1]
+    assert (turn.settlement.outcome, turn.settlement.refunded) == ("abandoned", turn.deposit)
 
 
 def test_applied_state_names_the_blobs_of_entries_that_await_a_slow_write(network):
@@ -140,42 +137,15 @@ def test_applied_state_names_the_blobs_of_entries_that_await_a_slow_write(networ
     assert SEGMENT.hash not in set(core.inventory.unnamed_hashes) - core.list_reserved_hashes()
 
 
-@pytest.mark.parametrize("is_submission", [True, False])
-def test_slow_commit_disrupts_other_turns_unless_it_waits_for_segments(network, is_submission):
-    """A holder chooses how much to upload just before the submission."""
-    successor = compute_hash("successor")
-    voucher = create_message(OPERATOR_KEY, commands.Voucher(1000))
-    network.commit_request(successor, commands.RedeemVoucher(voucher))
-    network.commit_request(successor, commands.JoinQueue())
-    state = network.leader.process.core.get_ledger().state
-    terms = replace(state.parameters, pipeline_depth=2)
-    network.commit_request(OPERATOR_KEY, commands.ChangeParameters(1, terms, ""))
-    network.propose_commands(commands.AssignTurn(successor, 0))
-    network.run_until(network.has_converged)
-
-    def withhold_entries(self, request, last_index):
-        return replace(request, entries=())
-
-    with (
-        patch.object(network, "download_blob", return_value=False)
-        if is_submission
-        else patch.object(append_filter.AppendFilter, "truncate_request", withhold_entries)
-    ):
-        request = SUBMISSION if is_submission else commands.WithdrawTurn(1)
-        outcomes = network.post_request(HOLDER, request)
-        network.run_for(5000)
-        assert not outcomes
-    network.run_until(lambda: outcomes and network.has_converged())
-    assert state.turns[2].is_disrupted is not is_submission
-
-
 @pytest.mark.parametrize("rebooted_count", [0, 1, 2, 3])
-def test_payouts_are_held_after_an_election_without_an_active_majority(network, rebooted_count):
+def test_cold_start_follows_an_election_without_an_active_majority(network, rebooted_count):
     for index, machine in enumerate([network.leader, *network.followers]):
         network.restart_machine(machine, is_reboot=index < rebooted_count)
     network.run_until(network.has_converged)
     for machine in network.machines:
-        assert machine.process.core.get_ledger().state.are_payouts_held is (rebooted_count > 1)
+        assert bool(machine.process.core.get_ledger().state.cold_start_index) is (
+            rebooted_count > 1
+        )
 
 
 @pytest.mark.parametrize("segment", [create_blob("absent"), create_blob("segment", 99)])

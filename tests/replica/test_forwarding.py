@@ -21,9 +21,7 @@ async def test_holder_keeps_its_lease_and_submits_through_a_follower(start_netwo
     network = await start_network(3, lease_ms=LEASE_MS)
     leader_id = await network.cluster.wait_until_serving()
     holder = await network.add_contributor()
-    (
-        await network.add_contributor()
-    ).start_polling()  # The leader hears others, so a fee would apply.
+    (await network.add_contributor()).start_polling()  # The leader hears others.
     turn = await holder.start_turn()
     with socket.socket() as unreachable:
         unreachable.bind(("127.0.0.1", 0))

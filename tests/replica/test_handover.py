@@ -133,28 +133,14 @@ def test_leader_resumes_and_selects_another_successor_if_the_first_does_not_take
     assert successor.identity.index == successor_ids[-1] != successor_ids[0]
 
 
-def test_turns_under_a_slow_leader_are_disrupted_before_the_handover():
-    network = Network(parameters=replace(PARAMETERS, pipeline_depth=2))
-    network.start_pipeline()
-    state = network.first_leader.process.core.get_ledger().state
-    assert not any(turn.is_disrupted for turn in state.pending_turns)
-    network.first_leader.write_delay_ms = 800
-    network.run_until(lambda: any(turn.is_disrupted for turn in state.pending_turns), 2500)
-    assert network.count_elections() == 0
-
-
-def test_slow_leader_accepts_polls_with_a_long_round_trip_for_assignments():
+def test_slow_leader_assigns_turns():
     network = Network()
     network.start_pipeline()
     core = network.first_leader.process.core
     core._handover_policy._min_term_ms = 10**9
     network.first_leader.write_delay_ms = 800
-    network.run_until(lambda: core._handover_policy.is_slow)
-    scheduler = core.proposer.scheduler
-    seen_time_ms = scheduler.clock.time_ms + 1000
-    network.run_until(lambda: scheduler.clock.disrupted_ms > seen_time_ms + 600)
-    # An assignment needs a poll that acknowledges a reply from after this time.
-    assert scheduler.leases.get_fault_start_ms() < seen_time_ms
+    turn_count = len(turns := core.get_ledger().state.turns)
+    network.run_until(lambda: len(turns) >= turn_count + 3)
     assert network.count_elections() == 0
 
 
@@ -164,7 +150,9 @@ def test_pipeline_keeps_every_member_across_handovers():
     network = Network(parameters=parameters)
     network.start_pipeline()
     leader, turn_ids = network.first_leader, set()
-    for _ in range(8):
+    for handover_count in range(16):
+        if handover_count >= 8 and len(turn_ids) >= 4:  # A short turn ends between two handovers.
+            break
         turn_ids |= {turn.turn_id for turn in leader.process.core.get_ledger().state.pending_turns}
         leader.process.prepare_stop()
         leader = network.wait_for_successor(leader, 200)

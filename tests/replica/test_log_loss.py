@@ -4,7 +4,7 @@ from unittest.mock import patch
 
 import pytest
 
-from mirelay.protocol import commands, rules_versions
+from mirelay.protocol import commands
 from mirelay.protocol.network import Role
 from mirelay.protocol.reasons import Reason
 from mirelay.protocol.subjects import compute_subject_hash
@@ -119,27 +119,18 @@ def test_running_followers_do_not_wait_for_a_lost_commit_index():
     assert require_recovery(network, entries[last_index - 1]).index < commit_index - 10
 
 
-NEEDS_RULES_3 = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="F06: rules version 2 cannot void a refused turn"
-)
-
-
-@pytest.mark.parametrize(
-    ("replica_count", "rules_version"), [(1, 3), (3, 3), pytest.param(1, 2, marks=NEEDS_RULES_3)]
-)
-def test_refused_turn_is_voided_if_its_segment_is_abandoned(replica_count, rules_version):
-    with patch.object(rules_versions, "MAX_RULES_VERSION", rules_version):
-        network = Network(replica_count)
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_refused_turn_keeps_its_deposit_if_its_segment_is_lost(replica_count):
+    network = Network(replica_count)
     entries, state = network.checker.chain.entries, network.leader.process.core.get_ledger().state
     network.commit_request(HOLDER, SUBMISSION)
     validator_key = create_member(Role.VALIDATOR, 0).public_key
     report = commands.ReportGate(1, compute_subject_hash(state.turns[1]), Reason("no_benefit"))
     network.commit_request(validator_key, report)
     last_index = commit_fundings(network, 3) - 1
-    assert network.get_turn_state() == "refused"
     disasters.stop_world(network)
     salvage_machine(network.leader, last_index)
-    del network.leader.blob_sizes[SEGMENT.hash]
+    network.leader.blob_sizes.pop(SEGMENT.hash, None)
     for machine in network.followers:
         disasters.erase_disk(machine)
     disasters.start_machines(network)
@@ -148,7 +139,7 @@ def test_refused_turn_is_voided_if_its_segment_is_abandoned(replica_count, rules
     commit_fundings(network, 1)
     assert network.get_turn_state() == "closed"
     settlement = require_recovery(network, entries[last_index - 1]).turns[1].settlement
-    assert (settlement.outcome, settlement.forfeited) == ("voided", 0)
+    assert (settlement.outcome, settlement.refunded) == ("abandoned", state.parameters.deposit)
 
 
 @pytest.mark.parametrize("is_backup_newer", [False, True])

@@ -1,21 +1,20 @@
 """Only the leader's token gives a connection priority at a replica that does not know the calls."""
 
-from types import SimpleNamespace
-
 import pytest
 
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.network import Role
-from mirelay.protocol.signing import SigningKey
 from mirelay.replica.routes.priority_tokens import LIFETIME_MS, create_token, find_token_account
+from tests.ledger.driver import REPLICA, VALIDATORS, LedgerDriver
 
-NETWORK_ID = "0" * 64
-KEYS = {role: SigningKey.generate() for role in (Role.REPLICA, Role.VALIDATOR)}
+NETWORK_ID = LedgerDriver().state.network_id
+KEYS = {Role.REPLICA: REPLICA, Role.VALIDATOR: VALIDATORS[0]}
 
 
 def create_state(time_ms):
-    members = {role: SimpleNamespace(role=role, public_key=KEYS[role].public_key) for role in KEYS}
-    return SimpleNamespace(network_id=NETWORK_ID, time_ms=time_ms, members=members)
+    driver = LedgerDriver()
+    driver.advance_time(time_ms)
+    return driver.state
 
 
 @pytest.mark.parametrize(

@@ -17,7 +17,6 @@ from mirelay.replica.routes.roles import create_role_middleware
 
 EXPECTED_INTERNAL_ROLES = {
     "/internal/v1/consensus": {Role.REPLICA},
-    "/internal/v1/clock": {Role.REPLICA},
     "/internal/v1/poll-batches": {Role.REPLICA},
     "/internal/v1/request-batches": {Role.REPLICA},
     "/internal/v1/uploads": {Role.REPLICA, Role.VALIDATOR},

@@ -83,6 +83,7 @@ def test_duplicate_key_is_refused_in_the_envelope_in_an_array_and_in_a_voucher()
     envelope = msgspec.json.encode(sign_request(commands.LeaveQueue()))
     segment = f'{{"hash":"{NETWORK_ID}","size_bytes":1,"size_bytes":2}}'
     submission = f'"turn_id":1,"weights_hash":"{NETWORK_ID}","segments":[{segment}]'
+    submission += f',"parent_version":0,"parent_hash":"{NETWORK_ID}"'
     voucher = OPERATOR.sign_text(NETWORK_ID, Purpose.VOUCHER, '{"amount":1,"amount":9}')
     for message, key in (
         (b'{"payload":"{}",' + envelope[1:], "payload"),
@@ -147,7 +148,11 @@ async def test_every_signed_route_applies_the_checks(start_network):
             '{"device_id":"device","sequence":1,"sequence":2}',
             lambda message: format_request("POST", "/v1/presence", message),
         ),
-        (Purpose.UPLOAD, f'{{"turn_id":1,"turn_id":2,"segment":{segment}}}', format_upload),
+        (
+            Purpose.UPLOAD,
+            f'{{"turn_id":1,"turn_id":2,"parent_version":0,"segment":{segment}}}',
+            format_upload,
+        ),
     ):
         for message, cause in (
             (HOLDER.sign_text(network.invite.network_id, purpose, payload), "duplicate key"),

@@ -1,4 +1,4 @@
-"""A slow disk excuses the running turns, so a holder must not be able to simulate one."""
+"""A hung disk ends the leader's term, so a member must not be able to simulate one."""
 
 import asyncio
 import threading
@@ -13,8 +13,9 @@ from tests.deterministic.network_definition import create_blob
 COMMIT_DURATION_S = 0.6
 
 
-@pytest.mark.parametrize(("size_bytes", "is_slow"), [(1000, True), (200_000_000, False)])
-async def test_disk_timeout_grows_with_the_segment_that_is_synced(size_bytes, is_slow):
+@pytest.mark.parametrize(("size_bytes", "is_hung"), [(1000, True), (200_000_000, False)])
+async def test_disk_timeout_grows_with_the_segment_that_is_synced(monkeypatch, size_bytes, is_hung):
+    monkeypatch.setattr("mirelay.replica.routes.uploads._HUNG_DISK_S", 0.5)
     runtime, blobs, is_committed = Mock(), Mock(), threading.Event()
     runtime.core.inventory.is_stored.return_value = False
     blobs.get_path().stat().st_size = size_bytes
@@ -25,7 +26,7 @@ async def test_disk_timeout_grows_with_the_segment_that_is_synced(size_bytes, is
         is_committed.wait()
 
     blobs.commit_partial = commit_partial
-    declaration = UploadDeclaration(1, create_blob("segment", size_bytes))
+    declaration = UploadDeclaration(1, 0, create_blob("segment", size_bytes))
     uploads = UploadApi(runtime, blobs, Mock(), Mock())
     assert await uploads._receive_chunk(declaration, size_bytes - 1, b"x") == size_bytes
-    assert runtime.core.record_slow_upload.called is is_slow
+    assert runtime.core.record_failed_upload.called is is_hung

@@ -1,4 +1,4 @@
-"""A segment that the leader's disk truncates after its verification is not the holder's fault."""
+"""A segment that the leader's disk truncates after its verification is not the member's fault."""
 
 import os
 from unittest.mock import Mock
@@ -15,7 +15,7 @@ from mirelay.storage.blobs import BlobStore
 async def test_truncated_segment_can_be_uploaded_again(tmp_path, monkeypatch):
     runtime, blobs, content = Mock(), BlobStore(tmp_path), b"segment"
     runtime.core.inventory.is_stored.return_value = False
-    declaration = UploadDeclaration(1, describe_blob(content))
+    declaration = UploadDeclaration(1, 0, describe_blob(content))
     uploads = UploadApi(runtime, blobs, Mock(), Mock())
 
     def commit_and_truncate(blob_hash, partial_name):

@@ -87,8 +87,9 @@ async def test_activation_waits_for_every_process_and_then_refuses_old_ones(netw
             await client.poll_job()
 
 
-async def test_activation_ignores_the_report_of_an_offline_member(network):
+async def test_activation_ignores_the_report_of_an_offline_member(network, monkeypatch):
     """It may be starting with an earlier release."""
+    monkeypatch.setattr(network_client, "MAX_RULES_VERSION", next_version := MAX_RULES_VERSION + 1)
     await wait_for_health(network)
     for path in network.directory.glob("network/validator-*/config.toml"):
         async with create_validator_client(load_config(path, ValidatorConfig)) as client:
@@ -97,4 +98,4 @@ async def test_activation_ignores_the_report_of_an_offline_member(network):
         network, lambda health: health.scheduler and not health.scheduler.validators[0].is_online
     )
     with pytest.raises(RequestError, match=r"validator 0 (is offline|has not reported)"):
-        await network.operator.activate_rules()
+        await network.client.submit_request(network.operator.key, ActivateRules(next_version))

@@ -1,4 +1,4 @@
-"""A holder that misdeclares its segments gains nothing and leaves nothing on the disk."""
+"""A member that misdeclares its segments gains nothing and leaves nothing on the disk."""
 
 import asyncio
 
@@ -40,7 +40,9 @@ async def test_false_sizes_are_refused_and_abandoned_uploads_are_collected(start
     assert await upload(b"resized", 3, b"") == "malformed_request"
     segment = replace(describe_blob(b"resized"), size_bytes=3)
     with pytest.raises(RequestError, match="segment_missing"):
-        await holder.send_request(commands.SubmitTurn(turn.turn_id, (segment,), "1" * 64))
+        await holder.send_request(
+            commands.SubmitTurn(turn.turn_id, 0, turn.parent_hash, (segment,), "1" * 64)
+        )
 
     assert len(set(directory.rglob("*")) - initial_paths) == 3
     await holder.send_request(commands.WithdrawTurn(turn.turn_id))
@@ -76,7 +78,9 @@ async def test_hash_of_another_turn_neither_alters_nor_reveals_its_segment(start
             (segment, "ok"),
             (replace(segment, size_bytes=1), "hash_mismatch"),
         ]:
-            request = format_upload(network, second.key, turn.turn_id, declared, b"x")
+            request = format_upload(
+                network, second.key, turn.turn_id, declared, b"x", parent_version=1
+            )
             assert (await endpoint.exchange(request)).outcome == expected
     await second.send_request(replace(submission, turn_id=turn.turn_id))
     request = format_request("GET", f"/v1/blobs/{submission.segments[0].hash}")

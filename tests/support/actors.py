@@ -10,9 +10,10 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.client.transfers import upload_segment
 from mirelay.protocol import commands
-from mirelay.protocol.api import JobKind, Presence
+from mirelay.protocol.api import JobKind, Presence, SlotState
 from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.config_files import load_config
+from mirelay.protocol.errors import RequestError
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ValidatorConfig
 from mirelay.protocol.signing import SigningKey
@@ -75,11 +76,19 @@ class ScriptedContributor(_Poller):
         self._synchronizer = WeightsSynchronizer(client, cache_directory)
         self._sequences = itertools.count(1)
         self.reply = None
-        self._is_ready = False
+        self._is_ready = self._is_trained = False
         self._turn_id = 0
 
     async def send_request(self, request):
         return await self.client.submit_request(self.key, request)
+
+    async def try_request(self, request):
+        """Return None if `request` was applied, and otherwise the code of its refusal."""
+        try:
+            await self.send_request(request)
+        except RequestError as error:
+            return error.code
+        return None
 
     async def get_balance(self):
         return (await self.client.get_account(self.account_id)).balance
@@ -87,12 +96,13 @@ class ScriptedContributor(_Poller):
     async def send_poll(self):
         def create_presence():
             # Without a weights hash the device is online, but receives no assignment.
-            weights_hash = self.reply.head_hash if self._is_ready and self.reply else None
+            has_head = self.reply and (self._is_ready or self._is_trained)
             return Presence(
                 "device",
                 next(self._sequences),
-                weights_hash,
+                self.reply.head_hash if has_head else None,
                 self._turn_id or None,
+                float(self._is_trained),
             )
 
         self.reply = await self.client.send_presence(self.key, create_presence)
@@ -103,10 +113,15 @@ class ScriptedContributor(_Poller):
         """Queue if necessary, and return the assigned turn. Heartbeats continue."""
         if (await self.client.get_account(self.account_id)).ticket is None:
             await self.send_request(commands.JoinQueue())
-        self._is_ready = True
+        self._is_ready, self._is_trained = True, False
         self.start_polling()
         await self._wait_for_poll(lambda: not self._is_ready)
         return await self.client.get_turn(self._turn_id)
+
+    async def wait_for_slot(self):
+        """Report that the training is complete, and return once the leader permits a submission."""
+        self._is_trained = True
+        await self._wait_for_poll(lambda: self.reply.slot is SlotState.SUBMIT)
 
     async def encode_delta(self, turn):
         """Return the segments, and the hash of the weights that they decode to."""

@@ -71,3 +71,8 @@ class GrowingChain(OfflineChain):
         count = self.model.recipe.count_export_versions(self.head_version)
         export = average_weights(self.versions[-count:])
         return self.runner.compute_mean_loss(export, ClusterDataset(4, 4096))
+
+
+def is_conclusive_failure(result):
+    """Return whether the turn failed, except on a finding that honest turns also cause."""
+    return result.outcome not in ("accepted", "inconclusive") and not result.is_near_limit

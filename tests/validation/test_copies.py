@@ -79,14 +79,14 @@ def test_lower_learning_rate_raises_the_limit_but_not_above_a_copy(chain):
     assert list(map(bool, findings)) == [False, True]
 
 
-@pytest.mark.parametrize(("cosine", "is_free_expected"), [(0.12, True), (0.3, False)])
-def test_only_a_cosine_near_the_limit_is_free(chain, cosine, is_free_expected):
+@pytest.mark.parametrize(("cosine", "is_near_limit"), [(0.12, True), (0.3, False)])
+def test_only_a_cosine_near_the_limit_is_inconclusive(chain, cosine, is_near_limit):
     walk = RandomWalk(chain)
     finding = walk.detector.find_copy(chain.calibration, walk.head, walk.create_child(cosine))
-    assert finding.is_near_limit is is_free_expected
+    assert finding.is_near_limit is is_near_limit
 
 
-def test_replay_pays_a_fee_under_the_highest_limit(chain):
+def test_replay_is_conclusive_under_the_highest_limit(chain):
     walk, calibration = RandomWalk(chain), replace(chain.calibration, max_cosine=MAX_COSINE_LIMIT)
     detector = walk.detector.with_samples(walk.detector._samples)
     assert not detector.find_copy(calibration, walk.head, walk.create_child(0.99)).is_near_limit

@@ -1,4 +1,4 @@
-"""Acceptance, rejection, refusal and its confirmation."""
+"""Acceptance, rejection, refusal and the tests of a challenge."""
 
 import copy
 

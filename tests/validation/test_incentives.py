@@ -1,4 +1,4 @@
-"""Cheats must not profit or damage the model, and honest turns must not be charged."""
+"""Cheats must not profit or damage the model, and honest turns must not fail conclusively."""
 
 import dataclasses
 import statistics
@@ -10,7 +10,7 @@ from mirelay.simulation.strategies.training import train_weights
 from mirelay.validation.gate import check_submission, find_export_harm
 from mirelay.validation.output_cache import OutputCache, select_secret_indices
 from mirelay.weights.model_weights import average_weights
-from tests.validation.growing_chain import GrowingChain
+from tests.validation.growing_chain import GrowingChain, is_conclusive_failure
 from tests.validation.image_context import get_image_context
 from tests.validation.offline_chain import CLASS_COUNT, STEP_COUNT, ClusterDataset, hash_weights
 
@@ -114,7 +114,7 @@ def test_no_gradient_ascent_is_accepted(effort):
         )
 
 
-@expect_failure("F69: a refused turn pays the minimum fee instead of forfeiting its deposit")
+@expect_failure("F69: a refused turn keeps its deposit")
 @pytest.mark.parametrize("name", ["replay", "sign-flip"])
 def test_copy_or_poison_forfeits_its_deposit(name):
     assert GrowingChain(12).run_cheater_turn(name).outcome == "forfeited"
@@ -131,26 +131,27 @@ def test_plain_reuse_of_examples_earns_nothing():
     assert max(result.credits for result in run_alternating_turns("reused-data")[1:]) <= 0
 
 
-def test_single_class_collections_pay_no_fee():
+def test_single_class_collections_do_not_fail_conclusively():
     chain = GrowingChain(12)
-    assert min(chain.run_honest_turn(concentration=0).credits for _ in range(30)) >= 0
+    assert not any(is_conclusive_failure(chain.run_honest_turn(concentration=0)) for _ in range(30))
 
 
-def test_honest_turns_on_a_converged_model_pay_no_fee():
+def test_honest_turns_on_a_converged_model_do_not_fail_conclusively():
     chain = GrowingChain(0)
     for seed in range(10):
         dataset = ClusterDataset(900 + seed, 8192)
         chain.append_version(hash_weights(chain.train_child(dataset, np.arange(8192), 96, seed)))
     for _ in range(200):
-        assert chain.submit_child(chain.train_honest_child(), is_probe=True).credits >= 0
+        result = chain.submit_child(chain.train_honest_child(), is_probe=True)
+        assert not is_conclusive_failure(result)
 
 
 @expect_failure("F71: honest training on unsuitable data does as much harm as poison")
-def test_collection_from_another_distribution_pays_no_fee():
+def test_collection_from_another_distribution_does_not_fail_conclusively():
     chain, dataset = GrowingChain(12), ClusterDataset(900, 8192)
     dataset.labels //= 2  # Its owner distinguishes only pairs of classes.
     child = chain.train_child(dataset, np.arange(8192), 4 * STEP_COUNT, 900)
-    assert chain.submit_child(child).credits >= 0
+    assert not is_conclusive_failure(chain.submit_child(child))
 
 
 @expect_failure("F109: damage inside real training, and overfitting, are paid")

@@ -5,10 +5,7 @@ import pytest
 
 from mirelay.validation.calibration import HarmLimits
 from mirelay.validation.comparison import Comparison
-from mirelay.validation.findings import ReasonCode
 from mirelay.validation.harm import find_harm
-from mirelay.validation.refusals import confirm_refusal
-from tests.validation.offline_chain import hash_weights
 
 
 @pytest.mark.parametrize(
@@ -25,10 +22,3 @@ def test_significant_slope_raises_the_harm_limit(harm, slope, slope_deviation, i
     signs = np.tile([-1.0, 1.0], 128)
     comparison = Comparison(harm + 0.2 * signs, slope + slope_deviation * signs, 1.0, None)
     assert bool(find_harm(comparison, HarmLimits(0.08, 0.4), 0.1)) is is_harm_expected
-
-
-def test_refusal_is_confirmed_only_for_a_non_finite_loss(chain):
-    parent = hash_weights(chain.head)
-    assert confirm_refusal(chain.cache, parent, hash_weights(chain.add_delta(10))) is None
-    finding = confirm_refusal(chain.cache, parent, hash_weights(chain.add_delta(1e30)))
-    assert finding.reason_code is ReasonCode.NON_FINITE_LOSS

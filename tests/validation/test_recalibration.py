@@ -6,7 +6,7 @@ import math
 import pytest
 
 from mirelay.validation.calibrator import calibrate_gate
-from tests.validation.growing_chain import GrowingChain
+from tests.validation.growing_chain import GrowingChain, is_conclusive_failure
 from tests.validation.offline_chain import BITS_PER_PARAMETER, STEP_COUNT, ClusterDataset
 
 
@@ -29,9 +29,9 @@ def test_head_that_still_improves_gets_usable_limits(version_count):
     )
     chain.model = dataclasses.replace(chain.model, calibration=result.calibration)
     loss = chain.compute_export_loss()
-    credits = [chain.run_honest_turn(concentration=100).credits for _ in range(32)]
+    results = [chain.run_honest_turn(concentration=100) for _ in range(32)]
     assert chain.compute_export_loss() < loss
-    assert min(credits) >= 0
-    assert sum(credits) >= 5 * len(credits)
+    assert not any(map(is_conclusive_failure, results))
+    assert sum(result.credits for result in results) >= 5 * len(results)
     noise_credits = [chain.run_cheater_turn("noise", is_probe=True).credits for _ in range(32)]
     assert sum(noise_credits) <= 2 * len(noise_credits)  # The minimum reward.

@@ -46,6 +46,7 @@ async def test_undone_delta_is_paid_once(network):
         await network.operator.revert_version(2, "Test.")
         scaled = await submit_delta(network, copier, 0.5 * await fetch_delta(network, 1, 2))
     async with network.run_validator():
+        copier = await network.create_account("d")  # A second refusal would settle a turn later.
         summed = await submit_delta(network, copier, 0.5 * await fetch_delta(network, 1, 4))
         own = await submit_delta(network, author, await fetch_delta(network, 1, 2))
         (honest,) = await network.contribute(other, network.create_options(seed=1))

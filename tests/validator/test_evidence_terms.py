@@ -23,7 +23,7 @@ PARENT_SCORES, CHILD_SCORES = [-2, 1, 0], [4, 8, 0]
 
 
 async def judge_scores(
-    scores, rules_version=3, kind=JobKind.CHALLENGE, on_step=lambda: None, challenge=None
+    scores, rules_version=4, kind=JobKind.CHALLENGE, on_step=lambda: None, challenge=None
 ):
     """`scores` has a row for each of "parent", "child", "ancestor", "shifted" and "reference".
 
@@ -51,11 +51,9 @@ async def judge_scores(
         )
 
     model_runner.compute_attack_scores = compute_attack_scores
-    driver = LedgerDriver.create_funded(rules_version=max(rules_version, 2))
+    driver = LedgerDriver.create_funded()
     turn_id = driver.complete_turn()
-    turn = driver.state.turns[turn_id]
-    if rules_version == 1:  # As in the stored turns of tests/releases/test_open_turns.py.
-        turn = replace(turn, due_ms=turn.deadline_ms)
+    turn = replace(driver.state.turns[turn_id], rules_version=rules_version)
     worker = SimpleNamespace(
         runner=model_runner,
         secret_data=context.dataset,
@@ -70,7 +68,9 @@ async def judge_scores(
     return await judge_evidence(worker, reader, job, text, settings, (parent, child))
 
 
-@pytest.mark.parametrize(("rules_version", "is_upheld"), [(1, True), (2, False), (3, True)])
+@pytest.mark.parametrize(
+    ("rules_version", "is_upheld"), [(1, True), (2, False), (3, True), (4, True)]
+)
 async def test_rise_between_5_and_9_is_judged_by_the_rules_of_its_turn(rules_version, is_upheld):
     assert (await judge_scores({}, rules_version)).is_upheld is is_upheld
 
@@ -105,12 +105,11 @@ async def test_finding_of_a_dormant_backdoor_is_never_confirmed():
 async def test_bond_returns_once_for_each_account_and_turn():
     waivers, dormant = BondWaivers(), await judge_scores({"shifted": PARENT_SCORES})
 
-    def grant_waiver(challenge_id, account_id, rates=dormant, kind=JobKind.CHALLENGE, rules=3):
+    def grant_waiver(challenge_id, account_id, rates=dormant, kind=JobKind.CHALLENGE):
         challenge = Challenge(challenge_id, 1, account_id, 100, "trigger")
-        return waivers.grant_waiver(Job("", kind, Mock(rules_version=rules), challenge), rates)
+        return waivers.grant_waiver(Job("", kind, Mock(), challenge), rates)
 
     assert not grant_waiver(1, "a", await judge_scores({"child": PARENT_SCORES}))
-    assert not grant_waiver(2, "a", rules=2)
     assert [grant_waiver(3, "a"), grant_waiver(3, "a"), grant_waiver(4, "a")] == [True, True, False]
     assert not grant_waiver(3, "a", kind=JobKind.CONFIRMATION)
     assert grant_waiver(5, "b")

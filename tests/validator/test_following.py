@@ -4,9 +4,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
-from mirelay.ledger.rules.fees import compute_fee
 from mirelay.protocol import commands
 from mirelay.validation.copies import CopyDetector
 from mirelay.validation.output_cache import HashedWeights
@@ -197,7 +195,7 @@ async def test_refusals_of_one_account_do_not_admit_reused_examples(chain, refus
         assert await chain.judge_delta(follower, chain.other, reused) == "refused"
 
 
-async def test_reuse_below_the_limit_on_absolute_cosines_is_refused_without_a_fee(chain):
+async def test_reuse_below_the_limit_on_absolute_cosines_is_refused_inconclusively(chain):
     """Each honest turn partly reverts its parent, which raises that limit to about 0.5."""
     follower, deltas = await chain.start_follower(), [chain.draw_delta()]
     for _ in range(34):
@@ -207,19 +205,6 @@ async def test_reuse_below_the_limit_on_absolute_cosines_is_refused_without_a_fe
         reused = 0.4 * delta + chain.draw_delta()
         assert await chain.judge_delta(follower, chain.other, reused) == "refused"
         assert chain.state.turns[len(chain.state.turns)].is_inconclusive
-
-
-async def test_rules_2_pay_what_only_the_test_for_reuse_finds(chain, monkeypatch):
-    follower, deltas = await chain.start_follower(), [chain.draw_delta()]
-    for _ in range(34):
-        deltas.append(chain.draw_delta() - 0.2 * deltas[-1])
-        await chain.judge_delta(follower, chain.author, deltas[-1])
-    submit_delta = chain.submit_delta
-    monkeypatch.setattr(
-        chain, "submit_delta", lambda *items: replace(submit_delta(*items), rules_version=2)
-    )
-    reused = 0.4 * deltas[4] + chain.draw_delta()
-    assert await chain.judge_delta(follower, chain.other, reused) == "paid"
 
 
 async def test_new_examples_of_the_same_narrow_collection_are_paid(chain):
@@ -232,18 +217,6 @@ async def test_new_examples_of_the_same_narrow_collection_are_paid(chain):
             await chain.judge_delta(follower, chain.other, 0.5 * skew + chain.draw_delta())
             == "paid"
         )
-
-
-async def test_free_refusals_do_not_waive_the_fee_of_a_replay(chain):
-    deltas, follower = chain.append_versions(34, True), await chain.start_follower()
-    for delta in deltas[:33]:
-        chain.append_versions(2, has_new_accounts=True)
-        key = chain.driver.add_account()
-        await chain.judge_delta(follower, key, 0.16 * delta + chain.draw_delta())
-    await chain.judge_delta(follower, chain.other, deltas[1])
-    turns = [chain.state.turns[item + 1] for item in range(len(chain.state.turns))]
-    fees = [compute_fee(chain.state, turn).amount for turn in turns if turn.refusal]
-    assert any(fees)
 
 
 async def test_four_accounts_with_most_turns_do_not_get_reused_examples_paid(chain):

@@ -11,4 +11,4 @@ async def test_refused_turn_closes_without_the_second_validator(tmp_path, monkey
     async with run_network(tmp_path, validator_count=2, **parameters) as network:
         *_, turn = await network.contribute(await network.create_account())
         turn = await network.wait_for_turn(turn.turn_id)
-    assert (turn.settlement.reason_code, turn.settlement.forfeited) == ("refused", 10)
+    assert (turn.settlement.reason_code, turn.settlement.forfeited) == ("refused", 0)

@@ -125,7 +125,7 @@ async def test_validator_takes_no_jobs_until_it_has_the_rotated_secret(
             await rotate_secret_data(tmp_path / "network", write_dataset(new_data, 78, 100))
 
 
-async def test_second_validator_keeps_a_wrong_refusal_from_forfeiting(tmp_path, monkeypatch):
+async def test_wrong_refusal_names_its_class_and_forfeits_nothing(tmp_path, monkeypatch):
     finding = Finding(ReasonCode.GROUP_HARM, 2, 1, group=3)
     monkeypatch.setattr(jobs, "check_submission", lambda *_: finding)
     async with run_network(tmp_path, validator_count=2) as network:
@@ -133,8 +133,7 @@ async def test_second_validator_keeps_a_wrong_refusal_from_forfeiting(tmp_path, 
         async with run_in_background(run_validator(load_config(path, ValidatorConfig))):
             await network.contribute(await network.create_account())
             turn = await network.wait_for_turn(1)
-    assert (turn.settlement.outcome, turn.settlement.forfeited) == (Outcome.ABANDONED, 10)
-    assert f"Validator {1 - turn.refusal.validator_index} found no" in turn.settlement.explanation
+    assert (turn.settlement.outcome, turn.settlement.forfeited) == (Outcome.ABANDONED, 0)
     assert isinstance(turn.refusal.finding.values["class_name"], str)
 
 

@@ -1,9 +1,8 @@
-"""Refusals without a fee, with a real replica, validator and contributor."""
+"""Inconclusive refusals, with a real replica, validator and contributor."""
 
 from unittest.mock import Mock
 
 import pytest
-from msgspec.structs import replace
 
 from mirelay.validation import gate
 from mirelay.validation.findings import Finding, ReasonCode
@@ -12,9 +11,7 @@ from tests.contributor.network import BALANCE, run_network
 from tests.validator.test_copy_flows import fetch_delta, submit_delta
 
 
-async def test_uphill_delta_that_passes_the_other_checks_is_refused_without_a_fee(
-    tmp_path, monkeypatch
-):
+async def test_uphill_delta_that_passes_the_other_checks_is_refused(tmp_path, monkeypatch):
     monkeypatch.setattr(jobs, "check_submission", lambda *_: None)
     async with run_network(tmp_path, gate_timeout_ms=120_000) as network:
         account = await network.create_account(balance=4 * BALANCE)
@@ -23,7 +20,6 @@ async def test_uphill_delta_that_passes_the_other_checks_is_refused_without_a_fe
         await network.operator.revert_version(1, "Test.")
         turn = await submit_delta(network, account, -0.3 * delta)
     assert (turn.version, turn.is_inconclusive, turn.settlement.forfeited) == (None, True, 0)
-    assert "No fee applies" in turn.settlement.explanation
 
 
 async def test_new_validator_refuses_a_delta_that_is_uphill_at_the_mean(tmp_path, monkeypatch):
@@ -36,7 +32,8 @@ async def test_new_validator_refuses_a_delta_that_is_uphill_at_the_mean(tmp_path
             await network.contribute(account, network.create_options(32), turn_count=9)
             delta = await fetch_delta(network, 0, 9)
         monkeypatch.setattr(jobs, "find_export_harm", Mock(wraps=gate.find_export_harm))
-        for _ in range(4):
+        for name in "abcd":  # The deposit of an account's second refusal returns a turn later.
+            account = await network.create_account(name)
             async with network.run_validator():
                 turns.append(await submit_delta(network, account, -0.1 * delta))
         hashes = [version.weights_hash for version in await network.client.get_versions(2, 8)]
@@ -47,22 +44,11 @@ async def test_new_validator_refuses_a_delta_that_is_uphill_at_the_mean(tmp_path
 
 
 @pytest.mark.parametrize("is_near_limit", [False, True])
-async def test_finding_near_its_limit_costs_no_fee(tmp_path, monkeypatch, is_near_limit):
+async def test_finding_near_its_limit_is_inconclusive(tmp_path, monkeypatch, is_near_limit):
     finding = Finding(ReasonCode.HARM, 0.2, 0.1, is_near_limit=is_near_limit)
     monkeypatch.setattr(jobs, "check_submission", lambda *_: finding)
     async with run_network(tmp_path) as network:
         await network.contribute(await network.create_account())
         turn = await network.wait_for_turn(1)
-    assert (turn.version, turn.settlement.forfeited == 0) == (None, is_near_limit)
-
-
-async def test_rules_2_accept_what_rules_3_refuse_without_a_fee(tmp_path, monkeypatch):
-    async def run_gate(self, turn, calibration):
-        return await original_method(self, replace(turn, rules_version=2), calibration)
-
-    original_method, finding = jobs.JobRunner._run_gate, Finding(ReasonCode.NO_BENEFIT)
-    monkeypatch.setattr(jobs.JobRunner, "_run_gate", run_gate)
-    monkeypatch.setattr(jobs, "find_export_harm", lambda *_: finding)
-    async with run_network(tmp_path) as network:
-        await network.contribute(await network.create_account())
-        assert (await network.wait_for_turn(1)).version == 1
+    assert (turn.version, turn.is_inconclusive) == (None, is_near_limit)
+    assert turn.settlement.refunded == turn.deposit

@@ -29,6 +29,7 @@ from mirelay.replica.serving import (
 )
 from mirelay.replica.serving.listeners import serve_public_port
 from mirelay.simulation.cluster.processes import reserve_ports
+from tests.ledger.driver import create_genesis
 from tests.replica.raw_http import Endpoint, format_request
 from tests.support.waiting import wait_until
 
@@ -295,21 +296,10 @@ async def test_target_with_an_invalid_host_is_refused(server):
     assert (await asyncio.wait_for(exchange, 30)).outcome == "malformed_request"
 
 
-async def test_holder_keeps_priority_beside_all_successors_and_calls(server):
+async def test_member_keeps_priority_beside_all_other_members_and_calls(server):
+    parameters = create_genesis(pipeline_depth=MAX_PIPELINE_DEPTH).parameters
     with await server.connect(format_request("POST", "/priority")):
         (connection,) = await list_connections(server)
-        for index in range(3 * MAX_PIPELINE_DEPTH):
+        for index in range(parameters.max_member_count + parameters.call_count - 1):
             server.table.grant_priority(Mock(), f"account-{index}")
         assert connection.has_priority
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F850: a claim is not verified")
-async def test_holder_connects_beside_a_flood_that_claims_turn_traffic(server, monkeypatch):
-    monkeypatch.setattr(admission, "MAX_WAITING_COUNT", 4)
-    monkeypatch.setattr(server.table, "capacity", 100)
-    with contextlib.ExitStack() as stack:
-        *_, holder_socket = (
-            stack.enter_context(send_hello(server, tls_contexts.TrafficClass.TURN))
-            for _ in range(21)
-        )
-        assert await receive_first_byte(holder_socket) != b""

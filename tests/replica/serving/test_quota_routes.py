@@ -4,13 +4,10 @@ import asyncio
 import contextlib
 import itertools
 import json
-from unittest.mock import AsyncMock
 
 import pytest
-from aiohttp import web
 
 from mirelay.client.network_client import NetworkClient
-from mirelay.client.transfers import describe_blob
 from mirelay.protocol import api, commands
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.errors import RequestError
@@ -19,11 +16,10 @@ from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.tls_contexts import TrafficClass
 from mirelay.replica import server
 from mirelay.replica.proposer import Proposer
-from mirelay.replica.routes.forwarding import Forwarder
 from mirelay.replica.routes.priority_tokens import create_token
 from mirelay.replica.serving.quotas import ConcurrencyLimit, Quotas, RateLimit
 from mirelay.storage.keys import load_key
-from tests.replica.raw_http import Endpoint, format_request, format_signed, format_upload
+from tests.replica.raw_http import Endpoint, format_request, format_signed
 from tests.support.waiting import wait_until
 
 
@@ -142,33 +138,11 @@ async def test_registrations_and_tickets_are_limited_but_other_requests_are_not(
     assert [reply.outcome for reply in replies] == ["overloaded", "overloaded", "ok"]
 
 
-async def test_exhausted_upload_chunks_spare_the_holder(network):
-    await network.operator.change_parameters({"pipeline_depth": "2"}, "Overlap")
-    holder, successor = [await network.add_contributor() for _ in range(2)]
-    turns = [await holder.start_turn(), await successor.start_turn()]
-    network.quotas.upload_chunks = ConcurrencyLimit("upload chunks", per_key=1, total=0)
-    outcomes = []
-    for contributor, turn in zip((holder, successor), turns, strict=True):
-        request = format_upload(network, contributor.key, turn.turn_id, describe_blob(b"ab"), b"a")
-        outcomes.append((await network.endpoints[0].exchange(request)).outcome)
-    assert outcomes == ["ok", "overloaded"]
-
-
 async def test_total_of_upload_probes_gives_overloaded(network):
     await network.client.get_head()
     network.quotas.total_probe_bytes.charge_quota("This replica", 10**6)
     reply = await network.endpoints[0].exchange(format_request("PUT", "/v1/probe", b"a"))
     assert reply.outcome == "overloaded"
-
-
-@pytest.mark.parametrize(("account_id", "expected"), [("replica", "ok"), ("0" * 64, "overloaded")])
-async def test_upload_probes_of_clients_do_not_limit_the_leaders(network, account_id, expected):
-    await network.client.get_head()
-    network.quotas.total_probe_bytes.charge_quota("This replica", 10**6)
-    config = load_config(network.cluster.layout.get_config_path(Role.REPLICA, 0), ReplicaConfig)
-    token = create_token(load_key(config.signing_key_file), config.network_id, account_id, 10**9)
-    request = format_request("PUT", "/v1/probe", b"a", headers={api.PRIORITY_HEADER: token})
-    assert (await network.endpoints[0].exchange(request)).outcome == expected
 
 
 async def test_both_keys_of_an_address_stay_below_a_total(network):
@@ -197,41 +171,6 @@ async def test_resending_a_pending_request_needs_no_quota(network, monkeypatch, 
     monkeypatch.setattr(Proposer, "enqueue_request", lambda *arguments: None)  # It never commits.
     outcomes = [(await network.endpoints[0].exchange(request)).outcome for _ in range(3)]
     assert outcomes == ["outcome_unknown"] * 3
-
-
-async def test_refunds_use_a_quota_of_the_refunded_account(network, monkeypatch):
-    staller, holder = [await network.add_contributor() for _ in range(2)]
-    config = load_config(network.cluster.layout.get_config_path(Role.REPLICA, 0), ReplicaConfig)
-    replica_key = load_key(config.signing_key_file)
-    network.quotas.ledger_writes = RateLimit("KiB", burst=0.5, rate_per_s=1e-9)
-    monkeypatch.setattr(api, "MAX_WAIT_MS", 1)
-    monkeypatch.setattr(Proposer, "enqueue_request", lambda *arguments: None)  # It admits all.
-    requests = [
-        (replica_key, commands.RefundFee(staller.account_id, 0, 0, 0)),
-        (replica_key, commands.RefundFee(staller.account_id, 0, 1, 0)),
-        (holder.key, commands.WithdrawCredits(1, "")),
-        (replica_key, commands.RefundFee(holder.account_id, 0, 0, 0)),
-    ]
-    outcomes = [
-        (await network.endpoints[0].exchange(format_signed(network, *item))).outcome
-        for item in requests
-    ]
-    assert outcomes == ["outcome_unknown", "rate_limited", "outcome_unknown", "outcome_unknown"]
-
-
-async def test_forwarded_refund_uses_the_accounts_quota_only_if_a_replica_signed_it(
-    network, monkeypatch
-):
-    holder, other = [await network.add_contributor() for _ in range(2)]
-    config = load_config(network.cluster.layout.get_config_path(Role.REPLICA, 0), ReplicaConfig)
-    forward_signed = AsyncMock(side_effect=lambda *arguments: web.Response())
-    monkeypatch.setattr(Forwarder, "find_target", lambda *arguments: 1)
-    monkeypatch.setattr(Forwarder, "forward_signed", forward_signed)
-    for key in (load_key(config.signing_key_file), other.key):
-        refund = commands.RefundFee(holder.account_id, 0, 0, 0)
-        await network.endpoints[0].exchange(format_signed(network, key, refund))
-    account_ids = [call.args[2] for call in forward_signed.call_args_list]
-    assert account_ids == [holder.account_id, other.account_id]
 
 
 async def test_holder_keeps_priority_beside_any_number_of_calls(network):

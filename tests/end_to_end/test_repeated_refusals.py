@@ -1,4 +1,4 @@
-"""A `contribute` process whose refusals wait for their confirmation."""
+"""A `contribute` process whose refused turns are still open, because they are deferred."""
 
 import asyncio
 import sys
@@ -10,14 +10,13 @@ from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.network import Role
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
-from tests.support.findings import HARM
 from tests.support.networks import connect_network, list_events, run_tiny_task
 from tests.support.waiting import wait_until
 
-MAX_LOSS_COUNT = 3
+MAX_FAILURE_COUNT = 3
 
 
-async def test_contribute_stops_after_three_unconfirmed_refusals(tmp_path):
+async def test_contribute_stops_after_three_refusals(tmp_path):
     with run_tiny_task(tmp_path, 1) as cluster:
         cluster.kill_node(Role.VALIDATOR, 0)
         async with connect_network(cluster, tmp_path) as network:
@@ -31,16 +30,15 @@ async def test_contribute_stops_after_three_unconfirmed_refusals(tmp_path):
                 "contributor", [sys.executable, "-m", "mirelay", "contribute", *arguments]
             )
 
-            for turn_id in range(1, MAX_LOSS_COUNT + 1):
+            for turn_id in range(1, MAX_FAILURE_COUNT + 1):
                 await network.validator.report_gate(turn_id, GateDecision.REFUSE)
             await wait_until(lambda: asyncio.to_thread(process.poll), lambda code: code is not None)
 
             log = (cluster.log_directory / "contributor.log").read_text()
             assert process.returncode == 1, log
-            assert f"{MAX_LOSS_COUNT} consecutive turns" in log
-            for turn_id in range(1, MAX_LOSS_COUNT + 1):
-                assert (await network.client.get_turn(turn_id)).settlement is None
-                await network.validator.report_confirmation(str(turn_id), HARM)
-                assert (await network.wait_for_settlement(turn_id)).forfeited > 0
-            settlements = list_events(await network.audit_ledger(), events.TurnClosed)
-            assert sum(item.forfeited > 0 for item in settlements) == MAX_LOSS_COUNT
+            assert f"{MAX_FAILURE_COUNT} consecutive turns" in log
+            turns = [await network.client.get_turn(item + 1) for item in range(MAX_FAILURE_COUNT)]
+            assert [turn.state for turn in turns] == ["closed", "deferred", "deferred"]
+            assert turns[0].settlement.refunded == turns[0].deposit
+            assignments = list_events(await network.audit_ledger(), events.TurnAssigned)
+            assert len(assignments) == MAX_FAILURE_COUNT
