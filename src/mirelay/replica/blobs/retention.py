@@ -1,4 +1,4 @@
-"""Which blobs the committed ledger still needs: those of open turns and of unarchived versions."""
+"""Which blobs the committed ledger still needs: those of submissions and of unarchived versions."""
 
 from collections.abc import Iterator
 
@@ -51,7 +51,7 @@ class BlobRetention(msgspec.Struct):
                         raise LedgerInvariantError(f"{event} has segments that no entry names.")
                     for name in names:
                         self.version_names.append(name)
-                case events.TurnClosed():
+                case events.TurnClosed() | events.TurnDeferred():
                     released += self.submission_names.pop(event.turn_id, ())
                 case events.VersionsArchived():
                     released += self._archive_versions(event.archive.version_count, ledger)

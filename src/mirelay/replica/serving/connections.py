@@ -25,7 +25,7 @@ IDLE_TIMEOUT_S = 30.0
 _SHED_INTERVAL = 8  # One of this many late reads is shed.
 MAX_PRIORITY_CONNECTIONS_PER_ACCOUNT = 4
 PRIORITY_TIMEOUT_S = 60.0  # From the last request that proved a call or a turn.
-_MAX_PRIORITY_ACCOUNTS = 3 * MAX_PIPELINE_DEPTH + 1  # Every turn and every unskipped call.
+_MAX_PRIORITY_ACCOUNTS = 7 * MAX_PIPELINE_DEPTH + 1  # Every turn and every unskipped call.
 _PRIORITY_READ_BYTES = 256 * 1024
 _SWEEP_INTERVAL_S = 1.0
 _SWEEP_BATCH_LENGTH = 16
@@ -132,7 +132,7 @@ class Connection(SSLProtocol):
         return True  # The transport stays open until then.
 
     def get_buffer(self, n: int) -> memoryview:
-        """Larger reads keep a holder's upload fast while a flood lengthens the loop iterations."""
+        """Larger reads keep a member's upload fast while a flood lengthens the loop iterations."""
         return self._table.read_buffer[: None if self.has_priority else self.max_size]
 
     def buffer_updated(self, nbytes: int) -> None:
@@ -204,7 +204,7 @@ class ConnectionTable:
         return connection in self._priority_connections.get(connection.account_id, ())
 
     def grant_priority(self, connection: Connection, account_id: str) -> None:
-        """Only the newest connections of the newest accounts keep it: a holder can flood too."""
+        """Only the newest connections of the newest accounts keep it: a member can flood too."""
         connections = self._priority_connections.pop(account_id, deque())
         if connection in connections:
             connections.remove(connection)
