@@ -12,6 +12,7 @@ from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.network import CLIENT_VERSION, MIN_DEFAULT_SLOT_MS, Parameters
 
 _MIN_LEASE_MS = 1000  # Four heartbeats, each with a round trip to another continent.
+_MIN_SLOT_MS = 500  # For the round trips of the upload and of the submission.
 _MIN_GATE_TIMEOUT_MS = 2000  # For a job poll, the download of the segments and a commit.
 _MAX_DURATION_MS = 10**12  # 31 years. Deadlines are sums, and must stay exact in a double.
 
@@ -86,6 +87,11 @@ def _list_liveness_violations(parameters: Parameters) -> Iterator[str]:
     if parameters.lease_ms < _MIN_LEASE_MS:
         yield (
             f"Honest turns expire: lease_ms={parameters.lease_ms} must be at least {_MIN_LEASE_MS}."
+        )
+    if parameters.slot_ms < _MIN_SLOT_MS:
+        yield (
+            f"Honest turns miss their slot: slot_ms={parameters.slot_ms} must be at least "
+            f"{_MIN_SLOT_MS}."
         )
     if parameters.min_client_version > CLIENT_VERSION:
         yield (

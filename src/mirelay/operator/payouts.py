@@ -74,9 +74,10 @@ async def export_payouts(
     paid_payments = load_payments(network_id, paid_paths)
     totals, index = WithdrawalTotals(operator.key), GENESIS_INDEX
     async with operator.connect() as client:
-        last_index = (await client.get_head()).ledger_index
+        # Not the signed head: a restored ledger may name the key of no running replica.
+        last_index = client.index
         while index <= last_index:
-            await client.get_head(min_index=last_index)  # Waits if the replica lags.
+            await client.get_network(min_index=last_index)  # Waits if the replica lags.
             for entry in await client.get_ledger(index):
                 totals.add_entry(entry)
                 index += 1
