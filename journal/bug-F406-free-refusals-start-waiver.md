@@ -1,4 +1,4 @@
-# F406: free refusals start the waiver of fees (partly fixed)
+# F406: free refusals start the waiver of fees (ended with the fees)
 
 **Found by** an independent, model-run attempt to break the fix of [F71](bug-F71-honest-refusals.md).
 
@@ -21,3 +21,5 @@ The limit on copies follows the submissions, so a wrong calibration does not exp
 **Still open.** After 32 free refusals for harm or a lack of benefit, noise and poison are free, and the report needs no fee. The last row would close that, and fine honest contributors for it. The third would not, because a cheater chooses the reason.
 
 **Tests.** `tests/validator/test_following.py::test_free_refusals_do_not_waive_the_fee_of_a_replay` and `tests/validator/test_waived_cheats.py` fail without the fix. One case of the latter is expected to fail.
+
+**Under rules 4** no fee exists, so the waiver and those tests are deleted. Three accounts can still cause the report `gate_refusals`. It moves no credits, and its remedy names `network exclude`.

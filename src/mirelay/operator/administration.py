@@ -25,7 +25,6 @@ from mirelay.operator.layout import (
     CONFIG_FILE,
     INVITE_FILE,
     OPERATOR_DIRECTORY,
-    RESTORE_MARKER_FILE,
     SIGNING_KEY_FILE,
     TASK_FILE,
     OperatorConfig,
@@ -76,7 +75,7 @@ from mirelay.protocol.tokens import Invite
 from mirelay.protocol.types import HASH_PATTERN, Identifier, Message, T, encode_canonical_json
 from mirelay.protocol.vouchers import VoucherToken
 from mirelay.storage.directories import remove_abandoned_directories
-from mirelay.storage.files import lock_directory, write_file_atomically
+from mirelay.storage.files import lock_directory
 from mirelay.storage.keys import load_key
 
 _INITIAL_FUNDING_REFERENCE = "initial-funding"
@@ -223,11 +222,8 @@ class Operator:
 
     async def _record_restore(self) -> None:
         async with self.create_client(uses_checkpoint=False) as client:
-            if (await client.get_status()).rules_version >= 3:
-                await client.submit_request(self.key, AcceptRestore())
-                await commit_reissued_keys(client, self.key, self.directory)
-            else:
-                write_file_atomically(self.directory / RESTORE_MARKER_FILE, b"")
+            await client.submit_request(self.key, AcceptRestore())
+            await commit_reissued_keys(client, self.key, self.directory)
 
     def issue_voucher(
         self, amount: int, *, is_sponsored: bool = False, serial: str | None = None

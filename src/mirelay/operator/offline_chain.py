@@ -25,7 +25,7 @@ from mirelay.weights.segment import encode_turn
 
 class TurnResult(NamedTuple):
     outcome: str  # "accepted", "withdrawn", "inconclusive", "refused" or "forfeited".
-    credits: int  # Negative for a fee or a forfeit.
+    credits: int  # Negative for a forfeit.
     reason: str | None = None
     score_micros: int = 0
     factor: float = 1.0  # By which the self-check scaled the delta.
@@ -76,7 +76,7 @@ class OfflineChain:
     def train_child(
         self, dataset: Dataset, indices: Indices, step_budget: int, seed: int
     ) -> Weights:
-        """Steps that do not fill the turn run in its last intervals, as in the stock client."""
+        """A turn with fewer steps ends sooner, so it is rebased on fewer versions."""
         recipe, generator = self.model.recipe, np.random.default_rng(seed)
         limits = self.calibration.max_step_count, recipe.count_max_steps(len(indices))
         step_count = min(step_budget, *limits)

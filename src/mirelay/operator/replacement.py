@@ -45,7 +45,6 @@ from mirelay.storage.keys import load_key
 # Longer than an election, which is in progress if the old replica has just failed as the leader.
 MAJORITY_TIMEOUT_S = 5.0
 _POLL_INTERVAL_S = 0.2
-_MAX_STEP_COUNT = 32  # Rules 2 need one entry for each generation that a replacement skips.
 
 
 class ReplacementError(ValueError):
@@ -243,25 +242,13 @@ class _Replacement:
     async def _commit_plan(self, plan: _Plan) -> None:
         if (member := plan.member) == self._current:
             return
-        can_skip = self._status.rules_version >= 3
-        first_generation = member.generation if can_skip else self._current.generation + 1
-        if member.generation - first_generation >= _MAX_STEP_COUNT:
-            raise ReplacementError(
-                f"The ledger may have lost a replacement of {member.role} {member.index}, and "
-                f"rules version {self._status.rules_version} cannot revoke its keys. Nothing was "
-                f"changed. Run `mirelay network activate-rules --except {member.role}-"
-                f"{member.index}`, and repeat this command."
-            )
         if member.role is Role.REPLICA:
             await _require_remaining_majority(self._client, member.index)
         self._issued_file.advance_generations(Counter({member.index: member.generation}))
         self._plan_file.save_plan(plan)
         try:
-            for generation in range(first_generation, member.generation + 1):
-                request = ReplaceMember(
-                    replace(member, generation=generation), nonce=member.public_key
-                )
-                await self._client.submit_request(self._operator.key, request)
+            request = ReplaceMember(member, nonce=member.public_key)
+            await self._client.submit_request(self._operator.key, request)
         except NetworkUnavailableError as error:
             raise NetworkUnavailableError(
                 f"{error}. The replacement may have been applied. Repeat the command to complete "

@@ -47,7 +47,7 @@ class Finding:
     tensor_name: str | None = None
     group: int | None = None
     has_recent_source: bool = False  # A copy is most similar to one of the newest versions.
-    is_inconclusive: bool = False  # The turn is refused without a fee.
+    is_inconclusive: bool = False  # Some honest turns also fail this test.
     is_near_limit: bool = False  # Likewise, but it counts as evidence that the limits are too low.
 
     def __post_init__(self) -> None:

@@ -66,10 +66,10 @@ def find_export_harm(
     child_hash: str,
     inconclusive_count: int,
 ) -> Finding | None:
-    """Return a finding if the delta is significantly uphill. Some honest ones are, so it is free.
+    """Return a finding if the delta is significantly uphill. Some honest ones are too.
 
     The parent is the last of `ancestor_hashes`, and `inconclusive_count` is the number of its
-    children that were refused without a fee (journal/bug-F601-uphill-refusals.md).
+    children that were refused inconclusively (journal/bug-F601-uphill-refusals.md).
     """
     if inconclusive_count >= _MAX_INCONCLUSIVE_COUNT:
         return None

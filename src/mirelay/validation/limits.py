@@ -65,7 +65,7 @@ def derive_weight_limits(
     specs = weights.manifest.get_specs(TensorRole.PARAMETER)
     return {
         "typical_norm": statistics.median(turn.norm for turn in turns),
-        # A member who becomes the holder early may have had time for only one step.
+        # A turn may have the examples or the time for only one step.
         "norm_range": Interval(
             0.01 * min(turn.norm / turn.step_count for turn in turns), 1.5 * max_norm
         ),

@@ -37,7 +37,7 @@ def find_undone_copy(
     undone_deltas: Sequence[FloatArray],
     permitted_deltas: Sequence[FloatArray],
 ) -> Finding | None:
-    """Return a finding only if `delta` adds almost nothing to `undone_deltas`: it costs a fee."""
+    """Return a finding only if `delta` adds almost nothing to `undone_deltas`."""
     if not undone_deltas:
         return None
     overlap = _measure_overlap(delta, undone_deltas, permitted_deltas)

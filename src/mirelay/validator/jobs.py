@@ -169,15 +169,16 @@ class JobRunner:
     ) -> tuple[bool, Reason]:
         """A confirmation reads examples that neither a gate nor a challenge reads."""
         worker, turn, is_confirmation = self.worker, job.turn, job.kind is JobKind.CONFIRMATION
+        text = _require_field(job.challenge, "challenge").evidence
         parent = await self._reader.get_weights(turn.parent_version, turn.parent_hash)
         if isinstance(child := await self._get_child(turn, parent), Reason):
             raise InvalidResponseError(f"The gate decoded turn {turn.turn_id}, but here: {child}")
-        if job.challenge is None or not job.challenge.evidence:
+        if not text:
             test = confirm_harm if is_confirmation else recheck_harm
             finding = await worker.run_function(test, worker.cache, calibration, parent, child)
             reason = convert_finding(worker.runner.task, finding)
             return reason is not None, reason or Reason("no_harm")
-        text, versions = job.challenge.evidence, (parent.weights, child.weights)
+        versions = parent.weights, child.weights
         try:
             rates = await judge_evidence(
                 worker, self._reader, job, text, (recipe, calibration), versions
