@@ -19,6 +19,7 @@ TRANSITIONS: dict[TurnState, dict[type[events.Event] | Outcome, TurnState]] = {
     TurnState.SUBMITTED: {
         events.VersionAccepted: TurnState.ACCEPTED,
         events.TurnRefused: TurnState.REFUSED,
+        Outcome.ABANDONED: TurnState.CLOSED,  # Only in format 1.
         Outcome.REJECTED: TurnState.CLOSED,
         Outcome.VOIDED: TurnState.CLOSED,
     },
