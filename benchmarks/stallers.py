@@ -9,9 +9,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import tomli_w
 
-from mirelay.simulation.scenario import HONEST, VANISH
+from mirelay.simulation.preparation import prepare_inputs
+from mirelay.simulation.scenario import HONEST, VANISH, Scenario
 
 _POPULATIONS: dict[str, dict[str, Any]] = {
     HONEST: {"cheater_fraction": 0},
@@ -25,6 +27,7 @@ def run_behavior(scenario: dict[str, Any], behavior: str, output_directory: Path
     scenario_path, report_path = directory.with_suffix(".toml"), directory.with_suffix(".json")
     scenario_path.write_text(tomli_w.dumps(scenario | {"population": population}))
     arguments = [scenario_path, "--directory", directory, "--report", report_path]
+    arguments += ["--initial-model", output_directory / "model"]
     with directory.with_suffix(".txt").open("w") as log:
         command = [sys.executable, "-m", "mirelay", "simulate", *map(str, arguments)]
         subprocess.run(command, stdout=log, stderr=log, check=True)
@@ -42,6 +45,7 @@ def main() -> None:
     scenario = tomllib.loads(arguments.scenario_path.read_text()) | {"seed": arguments.seed}
     behaviors = [HONEST, *(arguments.behaviors or [VANISH, *scenario["population"]["cheater_mix"]])]
     (directory := arguments.output_directory).mkdir(parents=True)
+    prepare_inputs(msgspec.convert(scenario, Scenario), directory, directory / "model")
     with ThreadPoolExecutor(arguments.concurrency) as pool:
         reports = list(pool.map(lambda name: run_behavior(scenario, name, directory), behaviors))
     honest_rate = reports[0]["honest_pace"]["acceptances_per_interval"]

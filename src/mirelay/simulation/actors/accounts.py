@@ -48,8 +48,9 @@ class Accounts:
         self.plans += map(self._create_scripted_account, schedule)
 
     def _create_honest_accounts(self) -> list[AccountPlan]:
+        is_shared = self._scenario.population.has_one_honest_process
         return [
-            self._create_honest_account(path, index)
+            self._create_honest_account(path, 0 if is_shared else index)
             for index, path in enumerate(self._network.contributor_data.collection_paths)
         ]
 
