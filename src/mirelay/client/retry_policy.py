@@ -32,6 +32,7 @@ class RetryPolicy:
         # Registration sets it before the first poll. A crowd's probes cost a handshake each.
         self.is_contributor = False
         self._reply: PresenceReply | None = None
+        self._has_had_turn = False
         self._overload_end_time = 0.0
 
     @property
@@ -69,6 +70,7 @@ class RetryPolicy:
 
     def record_presence_reply(self, reply: PresenceReply) -> None:
         self._reply = reply
+        self._has_had_turn |= reply.state is QueueState.ASSIGNED
 
     def record_overload(self) -> None:
         self._overload_end_time = time.monotonic() + OVERLOAD_S
@@ -101,9 +103,10 @@ class RetryPolicy:
 
     @property
     def _waiting_interval_s(self) -> float | None:
-        if self._reply is None or self._reply.state is not QueueState.WAITING:
-            return None
-        return self._reply.poll_interval_ms / 1000
+        """Former members are few, and a small network waits for their next tickets."""
+        if self._reply and (self._reply.state is QueueState.WAITING or self._has_had_turn):
+            return self._reply.poll_interval_ms / 1000
+        return None
 
     def _compute_cap_s(self, elapsed_s: float) -> float:
         """The cap is low during an election, and grows during an outage."""
