@@ -60,7 +60,7 @@ async def test_page_follows_the_chain_and_reports_its_own_staleness(network, pag
             await network.validator.send_request(report)
     earlier_labels = [f"v{version}" for version in range(7, 0, -1)]
     turn = await contributor.start_turn()
-    await expect(page.locator("#holders")).to_contain_text(f"Turn 9 by {turn.account_id[:8]}")
+    await expect(page.locator("#members")).to_contain_text(f"Turn 9 by {turn.account_id[:8]}")
     await expect(page.locator("#freshness")).to_have_text("Live")
     await expect(page.locator("#notice")).to_be_hidden()
     await contributor.submit_turn(turn)
@@ -128,7 +128,7 @@ async def test_page_follows_the_chain_and_reports_its_own_staleness(network, pag
     await check_commands(network, page, "no_majority", status_exit_code=1, network_exit_code=1)
     await expect(page.locator("#freshness")).to_have_text("This view may be outdated")
     await expect(page.locator("progress")).to_have_count(0)
-    await expect(page.locator("#holders .badge")).to_have_text("assigned")
+    await expect(page.locator("#members .badge")).to_have_text("assigned")
     await expect(page.locator("#windows td").last).to_have_text("unknown")
     await expect(page.locator("#replicas .bad")).to_have_text(["unreachable"] * 2)
     network.cluster.kill_node(Role.REPLICA, viewed_id)

@@ -78,9 +78,10 @@ def test_pay_summary_equals_the_changes_of_the_balances():
     driver.withdraw_turn(abandoned)
     driver.overturn_turn(driver.complete_turn(overturned))
     driver.report_audit(driver.complete_turn(pending))
-    reward, fee, forfeit = (
+    reward, dropout_cost, forfeit = (
         abs(driver.get_balance(key) - INITIAL_BALANCE) for key in (paid, abandoned, overturned)
     )
     page = pages.create_network_page(driver.state, "")
-    assert page.pay == PaySummary(3, 1, reward, 1, fee, 1, forfeit)
+    assert dropout_cost == 0
+    assert page.pay == PaySummary(3, 1, reward, 1, forfeit)
     assert [(item.version, item.restored_version) for item in page.reverts] == [(3, 1)]

@@ -32,7 +32,7 @@ function formatPaymentTime({ turn, receipt }, overview) {
   if (receipt.release_ms === null) return "awaits a verdict";
   if (turn.open_challenge_count) return "awaits a challenge's result";
   const remainingMs = receipt.release_ms - getLedgerTime(overview);
-  if (remainingMs <= 0) return turn.audit ? "due now" : "awaits the audit";
+  if (remainingMs <= 0) return turn.audit || turn.deferral ? "due now" : "awaits the audit";
   return isViewCurrent(overview.stall) ? `due in ${formatDuration(remainingMs)}` : "unknown";
 }
 
@@ -53,14 +53,14 @@ function createTurnSections(page, overview) {
   const facts = [
     ["Turn", createTurnLink(turn.turn_id, `${turn.turn_id}`)],
     ["Author", createSpan(createAccountLink(turn.account_id), ...exclusion)],
-    ["Status", createStatusBadge(turn, overview.stall)],
+    ["Status", createStatusBadge(turn, overview)],
     ["Started", formatAge(turn.assigned_ms, overview)],
   ];
   const amounts = [
     ["Reward", formatReward(receipt)],
     ["Deposit", formatNumber(receipt.deposit)],
     ["Refunded", receipt.is_final ? formatNumber(receipt.refunded) : "–"],
-    ["Fee or forfeit", receipt.is_final ? formatNumber(receipt.forfeited) : "–"],
+    ["Forfeited", receipt.is_final ? formatNumber(receipt.forfeited) : "–"],
     ["Payment", formatPaymentTime(page, overview)],
   ];
   const reasons = [createElement("p", {}, receipt.reason), ...receipt.evidence.map(createNote)];
@@ -123,7 +123,7 @@ function createTurnListSection({ total_count, turns, has_older_turns }, overview
       createTurnLink(turn.turn_id, `${turn.turn_id}`),
       turn.version === null ? "–" : createVersionLabel(turn.version, page.undone_by !== null),
       createAccountLink(turn.account_id),
-      createStatusBadge(turn, overview.stall),
+      createStatusBadge(turn, overview),
       formatReward(receipt),
       receipt.is_final ? formatNumber(receipt.forfeited) : "–",
       formatPaymentTime(page, overview),
@@ -162,7 +162,7 @@ export function createAccountPage(page, overview) {
     ["Vouchers", statement.vouchers],
     ["Rewards", statement.rewards],
     ["Challenge awards", statement.challenge_awards],
-    ["Fees and forfeited deposits", -statement.forfeited_deposits],
+    ["Forfeited deposits", -statement.forfeited_deposits],
     ["Forfeited bonds", -statement.forfeited_bonds],
     ["Withdrawn", -statement.withdrawn],
     ["Locked in open turns and challenges", -statement.locked],

@@ -63,18 +63,16 @@ function describePay(pay) {
   const formatMean = (total, count) => (count ? ` (mean ${formatNumber(+(total / count).toFixed(1))})` : "");
   return (
     `Of the last ${pay.settled_count} settled turns, ` +
-    `${pay.paid_count} got paid${formatMean(pay.rewards, pay.paid_count)}, ` +
-    `${pay.fee_count} cost a fee${formatMean(pay.fees, pay.fee_count)} and ` +
+    `${pay.paid_count} got paid${formatMean(pay.rewards, pay.paid_count)} and ` +
     `${pay.forfeit_count} lost the deposit${formatMean(pay.forfeits, pay.forfeit_count)}.`
   );
 }
 
 function createTerms({ pay }, { parameters }, wait) {
-  const fees = [parameters.withdrawal_fee, parameters.expiry_fee].map((fee) => formatNumber(fee));
   const rows = [
     ["Reward, by how much it helps", `0 to ${formatNumber(parameters.max_reward)}`],
     ["Deposit, lost for cheating", formatNumber(parameters.deposit)],
-    ["Fee for an abandoned or refused turn", fees.join(" to ")],
+    ["Cost of an abandoned or refused turn", "0"],
     ["From acceptance to pay, at least", formatDuration(parameters.window_ms)],
     ["Wait for a turn, which is free", formatWait(wait)],
   ];
@@ -142,9 +140,10 @@ export function createHomePage(page, overview) {
     createSection("join", ["How to join"], createJoinSteps(page, status), "wide"),
     createSection("chain", ["Chain", "newest turn first"], panels.createChain(ledger, overview), "wide"),
     createSection("quality", ["Quality", "of the exported model, on held-out examples"], createChart(ledger.evaluations)),
-    createSection("holders", ["Now training"], panels.createHolders(ledger, overview)),
+    createSection("members", ["Now training"], panels.createMembers(ledger, overview)),
     createSection("windows", ["Open challenge windows"], panels.createWindows(ledger, overview)),
-    createSection("rejections", ["Rejections"], panels.createRejections(ledger)),
+    createSection("rejections", ["Rejections"], panels.createRejections(ledger, overview)),
+    createSection("deferrals", ["Deferred turns", "the newest"], panels.createDeferrals(ledger, overview)),
     createSection("queue", ["Queue"], panels.createQueue(ledger, overview)),
     createSection("interventions", ["Reverts and exclusions"], createInterventions(page)),
     createSection("books", ["Books", "in credits"], panels.createBooks(ledger)),

@@ -17,14 +17,19 @@ import {
 
 const TONES = {
   training: "active",
+  ready: "active",
+  preparing: "active",
+  submitting: "active",
   submitted: "active",
   accepted: "good",
   paid: "good",
   refused: "warning",
   abandoned: "warning",
+  deferred: "warning",
   rejected: "bad",
   overturned: "bad",
 };
+const SLOT_STATUSES = { prepare: "preparing", submit: "submitting" };
 const BOOK_LABELS = {
   balances: "Account balances",
   locked: "Locked deposits and bonds",
@@ -42,25 +47,34 @@ export function isViewCurrent(stall) {
   return !["unknown", "ledger"].includes(stall?.scope);
 }
 
-function getStatus(turn, stall) {
-  if (turn.settlement) return turn.settlement.outcome;
-  if (turn.state === "training" && !isViewCurrent(stall)) return "assigned";
-  return turn.state === "training" && turn.role !== "holder" ? turn.role : turn.state;
+// Only a member whose device is online has a report.
+function findProgressReport(turn, { scheduler, stall }) {
+  if (!isViewCurrent(stall)) return undefined;
+  return scheduler?.turn_progress.find((item) => item.turn_id === turn.turn_id);
 }
 
-// A successor's parent is the head at its assignment, and it has rebased since.
+function getStatus(turn, overview) {
+  const status = turn.settlement?.outcome ?? turn.state;
+  if (turn.refusal && ["abandoned", "deferred"].includes(status)) return "refused";
+  if (status !== "training") return status;
+  const report = findProgressReport(turn, overview);
+  if (!report) return "assigned";
+  return SLOT_STATUSES[report.slot] ?? (report.progress === 1 ? "ready" : "training");
+}
+
+// Until the submission, the parent is the head at the assignment, and the member may have rebased.
 function formatParent(turn, prefix) {
-  return `${turn.role === "successor" ? "since" : "on"} ${prefix}${turn.parent_version}`;
+  return `${turn.submission ? "on" : "since"} ${prefix}${turn.parent_version}`;
 }
 
-export function createStatusBadge(turn, stall) {
-  const status = getStatus(turn, stall);
+export function createStatusBadge(turn, overview) {
+  const status = getStatus(turn, overview);
   return createBadge(status, TONES[status] ?? "");
 }
 
-function createTurnHeading(turn, stall) {
+function createTurnHeading(turn, overview) {
   const author = createAccountLink(turn.account_id);
-  return [createStatusBadge(turn, stall), " ", createTurnLink(turn.turn_id), " by ", author];
+  return [createStatusBadge(turn, overview), " ", createTurnLink(turn.turn_id), " by ", author];
 }
 
 // The page adds the terms itself, so that a difference from the stated total would show.
@@ -94,10 +108,10 @@ export function createVersionLabel(version, isUndone) {
   return createElement("span", attributes, createVersionLink(version), isUndone ? " undone" : "");
 }
 
-export function createChain(ledger, { stall }) {
+export function createChain(ledger, overview) {
   if (!ledger.recent_turns.length) return [createNote("No turn yet.")];
   const items = ledger.recent_turns.map((turn) => {
-    const status = getStatus(turn, stall);
+    const status = getStatus(turn, overview);
     const isUndone = ledger.undone_turn_ids.includes(turn.turn_id);
     const tone = isUndone && status !== "overturned" ? "" : (TONES[status] ?? "");
     const label = turn.version ? createVersionLabel(turn.version, isUndone) : formatParent(turn, "v");
@@ -114,21 +128,20 @@ export function createChain(ledger, { stall }) {
 }
 
 // A progress element without a value would animate, although nothing is known to advance.
-function createProgress(turn, { scheduler, stall }) {
-  const report = scheduler?.turn_progress.find((item) => item.turn_id === turn.turn_id);
-  const isReported = report && isViewCurrent(stall) && scheduler.silent_turn_id !== turn.turn_id;
-  if (turn.state !== "submitted" && !isReported) return createNote("No current progress report.");
+function createProgress(turn, overview) {
+  const report = findProgressReport(turn, overview);
+  if (turn.state !== "submitted" && !report) return createNote("No current progress report.");
   const value = turn.state === "submitted" ? 1 : report.progress;
   return createElement("progress", { "aria-label": `Progress of turn ${turn.turn_id}`, value });
 }
 
-export function createHolders({ status }, overview) {
-  const turns = status.open_turns.filter((turn) => turn.version === null);
-  if (!turns.length) return [createNote("Nobody holds a turn.")];
+export function createMembers({ status }, overview) {
+  const turns = status.open_turns.filter((turn) => ["training", "submitted"].includes(turn.state));
+  if (!turns.length) return [createNote("Nobody is training.")];
   return turns.map((turn) =>
     createItem(
       turn.turn_id,
-      [...createTurnHeading(turn, overview.stall), ` ${formatParent(turn, "version ")}`],
+      [...createTurnHeading(turn, overview), ` ${formatParent(turn, "version ")}`],
       createProgress(turn, overview),
     ),
   );
@@ -169,12 +182,24 @@ export function createWindows(ledger, { scheduler, stall }) {
   return omittedCount ? [table, createNote(`Older ones: ${formatNumber(omittedCount)}.`)] : [table];
 }
 
-export function createRejections({ rejected_turns }) {
+export function createDeferrals({ status }, overview) {
+  const turns = status.open_turns.filter((turn) => turn.deferral).reverse();
+  if (!turns.length) return [createNote("No deposit is delayed.")];
+  const rows = turns.map((turn) => [
+    createTurnLink(turn.turn_id, `${turn.turn_id}`),
+    createAccountLink(turn.account_id),
+    formatCountdown(turn.deferral.release_ms - getLedgerTime(overview), overview.stall),
+  ]);
+  const note = createNote("After several unsuccessful turns in a row, the whole deposit returns later.");
+  return [createTable(["Turn", "Account", "Returns in"], rows), note];
+}
+
+export function createRejections({ rejected_turns }, overview) {
   if (!rejected_turns.length) return [createNote("No recent turn was rejected or overturned.")];
   return rejected_turns.map((turn) =>
     createItem(
       turn.turn_id,
-      [...createTurnHeading(turn), ` forfeited ${formatNumber(turn.settlement.forfeited)}`],
+      [...createTurnHeading(turn, overview), ` forfeited ${formatNumber(turn.settlement.forfeited)}`],
       createNote(turn.settlement.explanation),
     ),
   );
