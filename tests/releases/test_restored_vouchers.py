@@ -15,6 +15,7 @@ from mirelay.ledger.verification import verify_ledger
 from mirelay.operator.backup import restore_backup
 from mirelay.operator.layout import NetworkLayout
 from mirelay.protocol.errors import RequestError
+from mirelay.protocol.rules_versions import MIN_RULES_VERSION
 from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.tokens import decode_voucher
 from mirelay.replica.disk.data_directory import DataDirectory
@@ -67,7 +68,9 @@ async def test_refusal_needs_no_command_and_no_restored_leader(tmp_path, first_s
         with pytest.raises(RequestError, match="has no key"):
             await redeem_stored_voucher(network)
         await export_ledger(network.client, tmp_path / "continued.jsonl")
-    assert verify_ledger(load_lines(tmp_path / "continued.jsonl")).rules_version == 2
+    assert (
+        verify_ledger(load_lines(tmp_path / "continued.jsonl")).rules_version == MIN_RULES_VERSION
+    )
 
 
 @pytest.mark.parametrize("first_state", ["restored", "erased"])

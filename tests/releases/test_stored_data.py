@@ -3,6 +3,7 @@
 A failure here means that a change breaks users' networks. Change the code, never an archive.
 """
 
+import asyncio
 import contextlib
 import json
 import re
@@ -40,6 +41,7 @@ from tests.contributor.network import EXAMPLES_PER_TURN, Network
 from tests.releases.create_archive import ACCOUNT_NAMES, REPLICA_COUNT, VOUCHER_AMOUNT
 
 ARCHIVE_PATHS = sorted((Path(__file__).parent / "archives").glob("*.tar.xz"))
+UNRELEASED_TAGS = {"turn_deferred", "upgrade_rules"}  # Until the release adds its archive.
 
 
 def extract_archive(path, directory):
@@ -55,6 +57,10 @@ def directory(request, tmp_path):
 
 def load_lines(path):
     return path.read_bytes().splitlines()
+
+
+def load_entries(path):
+    return [decode_entry(STORED_ENTRY_DECODER.decode(line)) for line in load_lines(path)]
 
 
 def load_replica_config(layout, index):
@@ -81,10 +87,12 @@ def replace_ports(layout, replicas):
 
 
 @contextlib.asynccontextmanager
-async def start_stored_network(directory):
+async def start_stored_network(directory, prepare_directory=None):
     layout = NetworkLayout(directory / "network")
     async with contextlib.AsyncExitStack() as stack:
         replace_ports(layout, stack.enter_context(reserve_replicas(REPLICA_COUNT)))
+        if prepare_directory:
+            await asyncio.to_thread(prepare_directory, directory)
         client = await stack.enter_async_context(NetworkClient(layout.load_invite()))
         network = Network(directory, layout, client)
         for index in range(REPLICA_COUNT):
@@ -98,7 +106,7 @@ def list_entry_hashes(path):
 
 
 def test_ledgers_replay_to_their_stored_hashes(directory):
-    """This fails if a rule has changed without a new rules version."""
+    """This fails if an event no longer applies, or a rule has changed without a new version."""
     for path in [directory / "ledger.jsonl", *(directory / "ledgers").iterdir()]:
         assert verify_ledger(load_lines(path)).ledger_hash == list_entry_hashes(path)[-1]
 
@@ -106,10 +114,10 @@ def test_ledgers_replay_to_their_stored_hashes(directory):
 def test_archives_have_every_command_event_and_outcome(tmp_path):
     """A release that adds one of them adds an archive."""
     entries = [
-        decode_entry(STORED_ENTRY_DECODER.decode(line))
+        entry
         for path in ARCHIVE_PATHS
         for ledger_path in extract_archive(path, tmp_path / path.name).rglob("*.jsonl")
-        for line in load_lines(ledger_path)
+        for entry in load_entries(ledger_path)
     ]
     items = [item for entry in entries for item in (*entry.commands, *entry.events)]
     applied_ids = {item.request_id for item in items if isinstance(item, events.RequestApplied)}
@@ -122,7 +130,7 @@ def test_archives_have_every_command_event_and_outcome(tmp_path):
     stored |= {item.outcome for item in items if isinstance(item, events.TurnClosed)}
     unions = (commands.Command, commands.Request, events.Event)
     tags = {member.__struct_config__.tag for union in unions for member in union.__args__}
-    assert {*Outcome, *tags} - stored == set()
+    assert {*Outcome, *tags} - stored == UNRELEASED_TAGS
 
 
 def test_backup_restores(directory):
@@ -171,7 +179,7 @@ async def test_network_opens_whole_and_continues(directory, tmp_path):
         assert (await fetch_statement(newcomer)).balance == VOUCHER_AMOUNT
 
         change = await network.operator.change_parameters({"pipeline_depth": "5"}, "Overlap")
-        assert (change.current.interval_ms, change.current.slack_ms) == (12_000, 12_000)
+        assert (change.current.interval_ms, change.current.slot_ms) == (12_000, 12_000)
 
         used_count = len(UsedExamples(accounts[0]).ids)
         async with network.run_validator():

@@ -1,4 +1,4 @@
-"""Replicas of release 0.3.0 that were killed with a turn in every state open whole."""
+"""Replicas of release 0.3.0 that were killed with a turn in every state open whole, and upgrade."""
 
 import asyncio
 import json
@@ -11,6 +11,14 @@ from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.ledger.verification import verify_ledger
 from mirelay.operator.layout import NetworkLayout
 from mirelay.operator.payouts import export_payouts
+from mirelay.protocol import commands
+from mirelay.protocol.errors import RequestError
+from mirelay.protocol.network import Role
+from mirelay.protocol.rules_versions import MIN_RULES_VERSION
+from mirelay.protocol.signing import Purpose, SigningKey
+from mirelay.replica.proposer import Proposer
+from mirelay.replica.rules_support import RulesSupport
+from tests.releases.create_archive import REPLICA_COUNT
 from tests.releases.test_stored_data import (
     extract_archive,
     list_entry_hashes,
@@ -18,11 +26,17 @@ from tests.releases.test_stored_data import (
     start_stored_network,
 )
 from tests.support.actors import ScriptedValidator
-from tests.support.findings import HARM
+from tests.support.commands import run_mirelay_process
+from tests.support.waiting import wait_until
 
 ARCHIVE_PATH = Path(__file__).parent / "archives/open-turns/2.tar.xz"
-# A restart of all replicas changes these fields of turns, the head and the status.
-RESTART_FIELDS = {"is_disrupted", "signed_head", "cold_start_index", "are_payouts_held"}
+# A restart of all replicas changes these fields of the head and the status.
+RESTART_FIELDS = {"signed_head", "cold_start_index"}
+REMOVED_FIELDS = {
+    *("role", "due_ms", "deadline_ms", "promoted_ms", "latency_ms", "is_disrupted"),  # Of a turn.
+    *("withdrawal_fee", "expiry_fee", "has_priority", "are_payouts_held"),
+}
+RECEIPT_TEXT_FIELDS = {"summary", "advice", "reason", "evidence"}  # No ledger stores them.
 POSITION_FIELDS = ("time_ms", "ledger_index", "ledger_hash")  # Of the head and the status.
 PAYABLE_NAMES = ("audited", "challenged", "challenge_supported", "awaiting_audit")
 
@@ -37,10 +51,27 @@ def expected(directory):
     return json.loads((directory / "expected.json").read_text())
 
 
+@pytest.fixture
+def old_follower_ids(monkeypatch):
+    """Every leader sees its followers in this set as replicas of 0.3.0."""
+    replica_ids, record_version = set(range(REPLICA_COUNT)), RulesSupport.record_version
+
+    def record_old_version(support, role, index, version):
+        is_old = role is Role.REPLICA and index in replica_ids - {support._leader_id}
+        record_version(support, role, index, 3 if is_old else version)
+
+    monkeypatch.setattr(RulesSupport, "record_version", record_old_version)
+    return replica_ids
+
+
+async def wait_for_upgrade(client):
+    return await wait_until(client.get_status, lambda item: item.rules_version == MIN_RULES_VERSION)
+
+
 def assert_preserved(stored, actual, path=""):
     """`actual` may have additional fields, but no additional list items."""
     if isinstance(stored, dict):
-        for key in stored.keys() - RESTART_FIELDS:
+        for key in stored.keys() - RESTART_FIELDS - REMOVED_FIELDS - RECEIPT_TEXT_FIELDS:
             assert key in (actual or {}), f"{path}.{key}"
             assert_preserved(stored[key], actual[key], f"{path}.{key}")
     elif isinstance(stored, list):
@@ -51,12 +82,14 @@ def assert_preserved(stored, actual, path=""):
         assert actual == stored, path
 
 
-async def test_api_returns_what_the_release_returned(directory, expected):
+async def test_api_returns_what_the_release_returned(directory, expected, old_follower_ids):
     stored, lines = expected["responses"], load_lines(directory / "ledger.jsonl")
     assert verify_ledger(lines).ledger_hash == stored["/v1/head"]["ledger_hash"]
     for path in ("/v1/head", "/v1/status"):
         for name in POSITION_FIELDS:
             stored[path].pop(name, None)
+    statement = stored[f"/v1/accounts/{expected['account_ids']['refused']}/statement"]
+    statement["recent_receipts"][0] |= {"refunded": 400, "forfeited": 0}  # It announced a fee.
     async with start_stored_network(directory) as network:
         await network.client.get_head(min_index=len(lines))
         # This route was removed. The stored batch must still count as paid.
@@ -71,28 +104,102 @@ async def test_api_returns_what_the_release_returned(directory, expected):
             assert weights.compute_hash() == version["weights_hash"]
 
 
-async def test_every_submitted_turn_settles(directory, expected):
-    turn_ids, export_path = expected["turn_ids"], directory / "continued.jsonl"
-    outcomes = dict.fromkeys(PAYABLE_NAMES, ("paid", 100, 400)) | {"refused": ("rejected", 0, 0)}
+async def test_time_and_requests_stop_until_a_majority_is_upgraded(
+    directory, expected, old_follower_ids, monkeypatch
+):
+    advance, calls = Proposer.advance, []
+
+    def record_advance(proposer, now_ms, **options):
+        calls.append((proposer, now_ms))
+        return advance(proposer, now_ms, **options)
+
+    async def get_term_duration_ms():
+        times_ms = [now_ms for proposer, now_ms in calls if proposer is calls[-1][0]]
+        return times_ms[-1] - times_ms[0] if times_ms else 0
+
+    monkeypatch.setattr(Proposer, "advance", record_advance)
+    time_ms = expected["responses"]["/v1/head"]["time_ms"]
     async with start_stored_network(directory) as network:
+        # Longer than the interval between the entries that record time.
+        await wait_until(get_term_duration_ms, lambda duration_ms: duration_ms > 3000)
+        proposer, operator = calls[-1][0], network.operator
+        status = await network.client.get_status()
+        assert (status.rules_version, status.time_ms) == (3, time_ms)
+        assert proposer._clock.time_ms == time_ms
+        network_id = operator.invite.network_id
+        request = operator.key.sign(network_id, Purpose.REQUEST, commands.FundPool(1))
+        with pytest.raises(RequestError, match="once a majority of the replicas runs this release"):
+            proposer.enqueue_request(request)
+
+        old_follower_ids.remove((proposer._node.replica_id + 1) % REPLICA_COUNT)
+        await wait_for_upgrade(network.client)
+        turn = await network.client.get_turn(expected["turn_ids"]["successor"])
+        assert turn.settlement.time_ms == time_ms
+        await wait_until(network.client.get_status, lambda item: item.time_ms > time_ms)
+
+
+async def check_upgraded_state(client, expected):
+    stored, turn_ids = expected["responses"], expected["turn_ids"]
+    status, stored_status = await wait_for_upgrade(client), stored["/v1/status"]
+    assert status.open_challenge_count == stored_status["open_challenge_count"] == 2
+    assert status.books.forfeited_pool == stored_status["books"]["forfeited_pool"]
+    closures = {"training": ("voided", "rules_upgraded"), "refused": ("abandoned", "refused")}
+    tickets = {}
+    for turn_id in turn_ids.values():
+        stored_turn = stored[path := f"/v1/turns/{turn_id}"]
+        if closure := closures.get(stored_turn["state"]):
+            item = (await client.get_turn(turn_id)).settlement
+            assert (item.outcome, item.reason_code, item.refunded) == (*closure, 400)
+        else:
+            assert_preserved(stored_turn, await client._read(path, object), path)
+        if stored_turn["state"] == "training":
+            tickets[stored_turn["account_id"]] = {"number": stored_turn["ticket_number"]}
+    assert tickets
+    for account_id in expected["account_ids"].values():
+        path = f"/v1/accounts/{account_id}"
+        expected_ticket = tickets.get(account_id, stored[path]["ticket"])
+        assert_preserved(expected_ticket, (await client._read(path, object))["ticket"], path)
+        before, after = stored[f"{path}/statement"], await client._read(f"{path}/statement", object)
+        assert after["balance"] + after["locked"] == before["balance"] + before["locked"]
+
+
+async def check_continuation(client, directory):
+    await export_ledger(client, export_path := directory / "continued.jsonl")
+    stored_hashes = list_entry_hashes(directory / "ledger.jsonl")
+    assert list_entry_hashes(export_path)[: len(stored_hashes)] == stored_hashes
+    assert verify_ledger(load_lines(export_path)).rules_version == MIN_RULES_VERSION
+
+
+async def test_upgrade_keeps_every_credit_and_every_submitted_turn_settles(directory, expected):
+    turn_ids, paid_names = expected["turn_ids"], [*PAYABLE_NAMES]
+    challenger_key = SigningKey(bytes.fromhex(expected["seeds"]["challenger"]))
+    async with start_stored_network(directory) as network:
+        await check_upgraded_state(network.client, expected)
+        challenge = commands.OpenChallenge(turn_ids["audited"], max_bond=400)
+        await network.client.submit_request(challenger_key, challenge)
         validator = ScriptedValidator(NetworkLayout(directory / "network"), directory / "cache")
         async with validator.client:
             validator.start_polling()
             reports = [
-                validator.report_confirmation(turn_ids["refused"], HARM),
                 validator.report_confirmation("challenge-2", None),
                 validator.report_challenge(3, is_upheld=False),
+                validator.report_challenge(4, is_upheld=False),
                 validator.report_audit(turn_ids["awaiting_audit"]),
             ]
             if turn_id := turn_ids.get("holder_submitted"):
                 reports += [validator.report_gate(turn_id), validator.report_audit(turn_id)]
-                outcomes["holder_submitted"] = ("paid", 100, 400)
+                paid_names.append("holder_submitted")
             await asyncio.gather(*reports)  # The scheduler selects the order of the jobs.
             await validator.stop_polling()
-        for name, outcome in outcomes.items():
-            settlement = (await network.wait_for_turn(turn_ids[name])).settlement
-            assert (settlement.outcome, settlement.reward, settlement.refunded) == outcome, name
-        await export_ledger(network.client, export_path)
-    stored_hashes = list_entry_hashes(directory / "ledger.jsonl")
-    assert list_entry_hashes(export_path)[: len(stored_hashes)] == stored_hashes
-    verify_ledger(load_lines(export_path))
+        for name in paid_names:
+            item = (await network.wait_for_turn(turn_ids[name])).settlement
+            assert (item.outcome, item.reward, item.refunded) == ("paid", 100, 400), name
+        await check_continuation(network.client, directory)
+
+
+async def test_activation_command_changes_nothing(directory):
+    async with start_stored_network(directory) as network:
+        await wait_for_upgrade(network.client)
+        arguments = ("network", "activate-rules", "--directory", directory / "network")
+        exit_code, output, *_ = await run_mirelay_process(*arguments)
+    assert (exit_code, output.strip()) == (0, "Rules version 4 is already active.")

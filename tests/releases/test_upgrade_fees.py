@@ -9,13 +9,14 @@ from mirelay.consensus.messages import MAX_PAYLOAD_BYTES, Entry, Rejoin
 from mirelay.format1.state import State
 from mirelay.ledger.machine import Ledger
 from mirelay.ledger.verification import verify_ledger
-from mirelay.protocol.entries import STORED_ENTRY_DECODER, decode_entry
 from mirelay.protocol.events import Transfer
+from mirelay.protocol.rules_versions import MIN_RULES_VERSION
 from mirelay.replica.entry_reader import EntryReader
 from tests.contributor.network import TIMEOUT_S
 from tests.releases.test_stored_data import (
     ARCHIVE_PATHS,
     extract_archive,
+    load_entries,
     load_lines,
     start_stored_network,
 )
@@ -36,10 +37,6 @@ def directory(tmp_path, monkeypatch):
     return extract_archive(ARCHIVE_PATHS[0], tmp_path)
 
 
-def load_entries(path):
-    return [decode_entry(STORED_ENTRY_DECODER.decode(line)) for line in load_lines(path)]
-
-
 def check_fees(entries):
     transfers = [item for entry in entries for item in entry.events if isinstance(item, Transfer)]
     paid = [(item.destination, item.amount) for item in transfers if item.destination in _FEES]
@@ -49,10 +46,10 @@ def check_fees(entries):
 async def test_replicas_pay_each_fee_once_and_the_ledger_verifies(directory):
     async with start_stored_network(directory) as network:
         async with asyncio.timeout(TIMEOUT_S):
-            while (await network.client.get_status()).rules_version == 1:
+            while (await network.client.get_status()).rules_version < MIN_RULES_VERSION:
                 await network.client.get_head(min_index=network.client.index + 1)
         await export_ledger(network.client, path := directory / "upgraded.jsonl")
-    assert verify_ledger(load_lines(path)).rules_version == 2
+    assert verify_ledger(load_lines(path)).rules_version == MIN_RULES_VERSION
     check_fees(load_entries(path))
 
 
