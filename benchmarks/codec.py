@@ -56,7 +56,7 @@ def record_milliseconds(samples: list[float]) -> Iterator[None]:
 def measure_turn(
     parent: Weights, trained: Weights, plan: tuple[float, ...], samples: dict[str, list[float]]
 ) -> None:
-    """Time the holder's and the successor's work, for segments of `plan` bits per parameter."""
+    """Time the author's and another member's work, for segments of `plan` bits per parameter."""
     parent_hash = parent.compute_hash()
     encoder, segments = SegmentEncoder(parent, parent_hash, TURN_ID), []
     byte_budgets = [get_turn_byte_budget(parent.manifest, bits) for bits in plan]

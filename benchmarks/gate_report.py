@@ -11,9 +11,7 @@ from mirelay.simulation.scenario import HONEST
 from mirelay.simulation.strategies.registry import BUILT_IN_STRATEGIES
 
 CONTROL = "full-turn"
-FEE = 10
 MIN_REWARD = 2
-FEE_THRESHOLDS = (0, 1, 3)
 
 
 def print_table(title, tasks, rows):
@@ -25,10 +23,8 @@ def print_table(title, tasks, rows):
             print(f"| {label} | {' | '.join(cells)} |")
 
 
-def compute_mean_credits(turns, fee_threshold=0):
-    """With a `fee_threshold`, accepted turns that earn less than it would pay the fee."""
-    amounts = (turn["credits"] for turn in turns)
-    return statistics.fmean(-FEE if 0 <= amount < fee_threshold else amount for amount in amounts)
+def compute_mean_credits(turns):
+    return statistics.fmean(turn["credits"] for turn in turns)
 
 
 def format_share(turns, is_counted):
@@ -40,7 +36,7 @@ def format_forfeits(turns):
 
 
 def is_penalized(turn):
-    return turn["credits"] < 0 or turn["factor"] < 1
+    return turn["outcome"] != "accepted" or turn["factor"] < 1
 
 
 class TaskResults:
@@ -87,17 +83,6 @@ class TaskResults:
     def format_probe_pay(self, name):
         return format_credits(self.probes[name], self.probes[CONTROL] or self.list_turns(HONEST))
 
-    def format_best_credits(self, category, fee_threshold):
-        names = [name for name, item in BUILT_IN_STRATEGIES.items() if item.category == category]
-        groups = filter(None, (self.list_turns(name, is_honest=False) for name in names))
-        amounts = [compute_mean_credits(turns, fee_threshold) for turns in groups]
-        return f"{max(amounts):+.0f}" if amounts else ""
-
-    def format_frontier(self, threshold):
-        share = format_share(self.list_turns(HONEST), lambda turn: turn["credits"] < threshold)
-        categories = "free-riding", "poisoning", "reused-data"
-        return f"{share}: {', '.join(self.format_best_credits(c, threshold) for c in categories)}"
-
 
 def format_credits(turns, reference_turns):
     if not turns:
@@ -119,8 +104,8 @@ def main():
     names = [name for name in (*BUILT_IN_STRATEGIES, *other_names) if name != HONEST]
     summary = {
         "Forfeited": lambda task: format_forfeits(task.list_turns(HONEST)),
-        "Fee or scaled": lambda task: format_share(task.list_turns(HONEST), is_penalized),
-        "Unpaid, without a fee": lambda task: format_share(
+        "Refused or scaled": lambda task: format_share(task.list_turns(HONEST), is_penalized),
+        "Unpaid": lambda task: format_share(
             task.list_turns(HONEST), lambda turn: turn["credits"] == 0
         ),
         "Minimum reward": lambda task: format_share(
@@ -129,7 +114,9 @@ def main():
         "Mean credits": lambda task: f"{compute_mean_credits(task.list_turns(HONEST)):.0f}",
         "Validation CPU over training CPU": TaskResults.format_cost,
         "Among cheaters: forfeited": lambda task: format_forfeits(task.list_attacked_turns()),
-        "In `mix`: fee or scaled": lambda task: format_share(task.list_turns("mix"), is_penalized),
+        "In `mix`: refused or scaled": lambda task: format_share(
+            task.list_turns("mix"), is_penalized
+        ),
         "Seeds of `mix`": lambda task: str(len(task.chains["mix"])),
     }
     print_table("Honest turns", tasks, summary)
@@ -142,7 +129,6 @@ def main():
             lambda task, name: format_share(task.list_turns(name), is_penalized),
         ),
         (f"Probes: net credits (over `{CONTROL}`)", names, TaskResults.format_probe_pay),
-        ("Fee for pay below", FEE_THRESHOLDS, TaskResults.format_frontier),
     ):
         rows = {f"`{key}`": lambda task, key=key, f=function: f(task, key) for key in keys}
         print_table(title, tasks, rows)

@@ -65,8 +65,10 @@ def create_turns(layout, blobs, weights, account_count, turn_count):
         parent_hash = weights.compute_hash()
         segments, weights = encode_turn(weights, parent_hash, turn_id, trained, 2.25)
         references = tuple(BlobReference(blobs.put(item), len(item)) for item in segments)
-        submission = commands.SubmitTurn(turn_id, references, weights.compute_hash())
-        verdicts = create_verdicts(key.public_key, parent_hash, submission, 100_000)
+        submission = commands.SubmitTurn(
+            turn_id, turn_id - 1, parent_hash, references, weights.compute_hash()
+        )
+        verdicts = create_verdicts(key.public_key, submission, 100_000)
         for command in (
             sign(key, commands.JoinQueue()),
             commands.AssignTurn(key.public_key, turn_id - 1),
@@ -102,14 +104,14 @@ def format_median_times(restarts):
 async def measure_turns(network, turn_count):
     """Return the replica's CPU time per turn, and its resident size after each fifth of them."""
     process = psutil.Process(network.cluster.processes[Role.REPLICA, 0].pid)
-    holder = await network.add_contributor()
-    await network.pay_turn(holder)
+    member = await network.add_contributor()
+    await network.pay_turn(member)
     start_cpu_s, sizes_bytes = sum(process.cpu_times()[:2]), []
     for _ in range(5):
         for _ in range(turn_count // 5):
-            await network.validator.report_audit((await network.accept_turn(holder)).turn_id)
+            await network.validator.report_audit((await network.accept_turn(member)).turn_id)
         sizes_bytes.append(process.memory_info().rss)
-    await holder.stop_polling()
+    await member.stop_polling()
     return (sum(process.cpu_times()[:2]) - start_cpu_s) / (turn_count // 5 * 5), sizes_bytes
 
 

@@ -78,10 +78,12 @@ def sign_history(layout: NetworkLayout, weights: Weights, account_count: int) ->
         for segment in segments:
             blobs.put(segment)
         references = tuple(map(describe_blob, segments))
-        submission = commands.SubmitTurn(turn_id, references, weights.compute_hash())
+        submission = commands.SubmitTurn(
+            turn_id, turn_id - 1, parent_hash, references, weights.compute_hash()
+        )
         yield Proposal(0, (commands.AssignTurn(key.public_key, turn_id - 1),))
         yield propose_request(key, submission)
-        for verdict in create_verdicts(key.public_key, parent_hash, submission, 0):
+        for verdict in create_verdicts(key.public_key, submission, 0):
             yield propose_request(validator, verdict)
 
 

@@ -1,4 +1,4 @@
-"""Floods the leader of three local replicas from the address of the current holder.
+"""Floods the leader of three local replicas from the address of a member.
 
 Usage: python -m benchmarks.overload [--seconds 15] [FLOOD ...]
 """
@@ -48,7 +48,7 @@ PROBE_INTERVAL_S = 0.1
 PROBE_TIMEOUT_S = 30
 
 
-def run_flood(name, seconds, directory, leader_id, signer_seed, holder_id):
+def run_flood(name, seconds, directory, leader_id, signer_seed, member_id):
     """Runs in a process of its own, so that it does not delay the probes."""
     prepare_for_many_connections()
     operator = Operator.load(directory)
@@ -58,7 +58,7 @@ def run_flood(name, seconds, directory, leader_id, signer_seed, holder_id):
         operator,
         invite.network_id,
         SigningKey(signer_seed),
-        holder_id,
+        member_id,
         REGISTRATION_COUNT if name == "valid_vouchers" else MAX_REQUEST_COUNT,
     )
     return asyncio.run(flood.run(name, CONNECTION_COUNTS[name], seconds))
@@ -86,11 +86,13 @@ async def measure_peak_rss(flood, process):
     return peak_bytes
 
 
-async def measure_upload(holder, turn, delay_s):
+async def measure_upload(member, turn, delay_s):
     await asyncio.sleep(delay_s)
     start_time = time.monotonic()
     try:
-        await upload_segment(holder.client, holder.key, turn.turn_id, os.urandom(UPLOAD_BYTES))
+        await upload_segment(
+            member.client, member.key, turn.turn_id, turn.parent_version, os.urandom(UPLOAD_BYTES)
+        )
     except RequestError as error:
         return error.code.value
     return f"{time.monotonic() - start_time:.2f}"
@@ -114,16 +116,16 @@ async def fill_ledger_page(network):
 
 async def measure_flood(name, seconds, network, executor):
     cluster, client = network.cluster, network.client
-    holder, signer = await network.add_contributor(), await network.add_contributor()
+    member, signer = await network.add_contributor(), await network.add_contributor()
     if name == "unread_responses":
         await fill_ledger_page(network)
-    turn = await holder.start_turn()
+    turn = await member.start_turn()
     leader_id = await cluster.wait_until_serving()
     term = (await client.get_replica_status(leader_id)).term
     endpoint = Endpoint(network.invite.urls[leader_id], network.invite.ca_pem)
     directory = cluster.layout.get_config_path(Role.REPLICA, leader_id).parent
     disk_bytes = get_disk_usage(directory)
-    arguments = (cluster.layout.directory, leader_id, signer.key.seed, holder.account_id)
+    arguments = (cluster.layout.directory, leader_id, signer.key.seed, member.account_id)
     flood = asyncio.wrap_future(executor.submit(run_flood, name, seconds, *arguments))
     refusals, commits, rss_bytes, upload = await asyncio.gather(
         measure_latencies(flood, lambda: endpoint.exchange(format_request("POST", "/v1/requests"))),
@@ -131,7 +133,7 @@ async def measure_flood(name, seconds, network, executor):
             flood, lambda: client.submit_request(network.operator.key, commands.FundPool(1))
         ),
         measure_peak_rss(flood, psutil.Process(cluster.processes[Role.REPLICA, leader_id].pid)),
-        measure_upload(holder, turn, seconds / 2),
+        measure_upload(member, turn, seconds / 2),
     )
     status = await client.get_replica_status(await cluster.wait_until_serving())
     return [

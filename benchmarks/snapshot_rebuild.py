@@ -49,15 +49,26 @@ async def accept_turns(cluster: LocalCluster, directory: Path, weights: Weights)
     """Return the weights hash of the first version after 0 that newcomers start from."""
     noise = 0.01 * np.random.default_rng(1).standard_normal(len(weights.parameters), np.float32)
     async with connect_network(cluster, directory) as network:
-        holder, validator = await network.add_contributor(), network.validator
+        member, validator = await network.add_contributor(), network.validator
         for _ in range(SNAPSHOT_INTERVAL):
-            turn = await holder.start_turn()
+            turn = await member.start_turn()
             segments, weights = await asyncio.to_thread(encode_segments, weights, turn, noise)
             references = tuple(
-                [await upload_segment(holder.client, holder.key, turn.turn_id, s) for s in segments]
+                [
+                    await upload_segment(
+                        member.client, member.key, turn.turn_id, turn.parent_version, s
+                    )
+                    for s in segments
+                ]
             )
-            await holder.send_request(
-                commands.SubmitTurn(turn.turn_id, references, weights.compute_hash())
+            await member.send_request(
+                commands.SubmitTurn(
+                    turn.turn_id,
+                    turn.parent_version,
+                    turn.parent_hash,
+                    references,
+                    weights.compute_hash(),
+                )
             )
             await validator.report_gate(turn.turn_id)
             await validator.report_audit(turn.turn_id)

@@ -70,7 +70,7 @@ def run_replica(schedule, replica_id, interface):
 
 @add_scheduled_command
 @click.option("--turn-seconds", default=1.0)
-def run_holders(schedule, turn_seconds):
+def run_members(schedule, turn_seconds):
     """Run the front of the queue, on a machine of its own."""
     chain.report_stages(schedule, turn_seconds)
     check_promises(schedule.directory)

@@ -1,4 +1,4 @@
-"""The front of the queue, and a validator that accepts every turn. Each holder is a newcomer."""
+"""The front of the queue, and a validator that accepts every turn. Each member is a newcomer."""
 
 import asyncio
 import itertools
@@ -23,11 +23,11 @@ from mirelay.simulation.light_clients.accounts import derive_key
 from tests.support.actors import ScriptedContributor, ScriptedValidator
 from tests.support.findings import FULL_SCORE, GATE_FINDINGS
 
-HOLDER_PROCESS_COUNT = 4
+MEMBER_PROCESS_COUNT = 4
 DRAIN_S = 12  # From the pause until the last turn is audited. The checker needs all turns closed.
 
 
-class Holder(ScriptedContributor):
+class Member(ScriptedContributor):
     """A called account, which takes one turn and then goes offline."""
 
     def __init__(self, client, key, cache_directory, turn_s, stage_ends):
@@ -80,16 +80,16 @@ class Holder(ScriptedContributor):
             try:
                 return await self._record_stage("submission", self.submit_turn(turn))
             except RequestError as error:
-                if error.code is not ErrorCode.SEGMENT_MISSING:
+                if error.code not in (ErrorCode.SEGMENT_MISSING, ErrorCode.SLOT_UNAVAILABLE):
                     return None
 
 
-async def run_holders(clients, directory, calls, turn_s, end_time):
+async def run_members(clients, directory, calls, turn_s, end_time):
     async def take_turn(index, reply):
-        async with clients.create_client(f"holder-{index}") as client:
+        async with clients.create_client(f"member-{index}") as client:
             client.retry_policy.record_presence_reply(reply)
             key = derive_key(clients.operator, index)
-            await Holder(client, key, directory / str(index), turn_s, stage_ends).take_turn()
+            await Member(client, key, directory / str(index), turn_s, stage_ends).take_turn()
         shutil.rmtree(directory / str(index))
 
     async def receive_calls():
@@ -143,9 +143,9 @@ def get_end_time(schedule):
 
 
 def report_stages(schedule, turn_s):
-    """Run the holders, and print the mean duration of each stage of a turn."""
-    directory, end_time = schedule.directory / "holders", get_end_time(schedule)
-    queues = [multiprocessing.SimpleQueue() for _ in range(HOLDER_PROCESS_COUNT)]
+    """Run the members, and print the mean duration of each stage of a turn."""
+    directory, end_time = schedule.directory / "members", get_end_time(schedule)
+    queues = [multiprocessing.SimpleQueue() for _ in range(MEMBER_PROCESS_COUNT)]
 
     def pass_call(index, reply):
         queues.append(queues.pop(0))
@@ -153,7 +153,7 @@ def report_stages(schedule, turn_s):
 
     start_process(poll_accounts, schedule, range(FRONT_COUNT), end_time, pass_call)
     result_getters = [
-        start_process(run_holders, schedule, directory, calls, turn_s, end_time) for calls in queues
+        start_process(run_members, schedule, directory, calls, turn_s, end_time) for calls in queues
     ]
     stage_ends = sorted(item for get_result in result_getters for item in get_result())
     for phase in schedule.phases:

@@ -25,7 +25,7 @@ FRONT_COUNT = (
 )
 PARAMETERS = {"lease_ms": 3000, "turn_timeout_ms": 20_000, "gate_timeout_ms": 60_000}
 ROW_COUNT = 16_384  # 2.1M parameters.
-TURN_S = 4  # It sets the poll intervals. A holder may submit earlier.
+TURN_S = 4  # It sets the poll intervals. A member may submit earlier.
 
 
 def create_network(directory, hosts, port):

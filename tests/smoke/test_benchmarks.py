@@ -73,16 +73,16 @@ def test_serving(tmp_path):
     roles = [
         ("run-replica", "--replica-id=0", "--interface=lo"),
         ("run-crowd", "--replica-id=0", "--online-count=610"),
-        ("run-holders",),
+        ("run-members",),
         ("run-validator",),
     ]
     with contextlib.ExitStack() as stack:
         replica, *clients = (
             stack.enter_context(start_python(*command, *role, *schedule)) for role in roles
         )
-        crowd_output, holder_output, validator_output = map(read_output, clients)
+        crowd_output, member_output, validator_output = map(read_output, clients)
         assert " 0 violations" in crowd_output
-        assert " 0 violations" in holder_output
+        assert " 0 violations" in member_output
         assert "versions a minute" in validator_output
         assert "Mbit/s" in replica.stdout.readline()
 
