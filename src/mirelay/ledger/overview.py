@@ -67,14 +67,15 @@ def create_network_status(state: LedgerState) -> NetworkStatus:
 
 def _count_gate_timeouts(state: LedgerState) -> int:
     """Count the submissions since the last verdict that outlasted the current `gate_timeout_ms`."""
-    count = 0
-    for turn in map(state.get_turn, range(len(state.turns), 0, -1)[:_SEARCHED_TURN_COUNT]):
-        if turn.version is not None or turn.refusal is not None:
-            break
-        if turn.submission and turn.settlement and turn.settlement.outcome is Outcome.VOIDED:
-            elapsed_ms = turn.settlement.time_ms - turn.submission.time_ms
-            count += elapsed_ms >= state.parameters.gate_timeout_ms
-    return count
+    turns = list_newest_turns(state)
+    times_ms = (turn.refusal.time_ms if turn.refusal else turn.accepted_ms or 0 for turn in turns)
+    verdict_ms, timeout_ms = max(times_ms, default=0), state.parameters.gate_timeout_ms
+    return sum(
+        verdict_ms <= turn.submission.time_ms <= turn.settlement.time_ms - timeout_ms
+        for turn in turns
+        if turn.submission and turn.settlement and turn.settlement.outcome is Outcome.VOIDED
+        if turn.version is None and turn.refusal is None
+    )
 
 
 def list_newest_turns(state: LedgerState) -> list[Turn]:
@@ -95,8 +96,8 @@ def create_ledger_overview(state: LedgerState, lineage: LineageIndex) -> LedgerO
         if turn.version is not None and turn.version not in lineage
     }
     status = create_network_status(state)
-    accepted_ids = [turn.turn_id for turn in status.open_turns if turn.version is not None]
-    omitted_ids = set(accepted_ids[:-_ACCEPTED_TURN_COUNT])
+    accepted = sorted((turn.version, turn.turn_id) for turn in status.open_turns if turn.version)
+    omitted_ids = {turn_id for _, turn_id in accepted[:-_ACCEPTED_TURN_COUNT]}
     open_turns = tuple(turn for turn in status.open_turns if turn.turn_id not in omitted_ids)
     return LedgerOverview(
         status=replace(status, open_turns=open_turns),
