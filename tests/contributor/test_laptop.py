@@ -16,13 +16,19 @@ from mirelay.cli.sessions import Session
 from mirelay.contributor import battery
 from mirelay.contributor.account import join_network
 from mirelay.contributor.check.findings import Verdict
+from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.requirements import LimitError, Limits
 from mirelay.contributor.state import StateDirectory
 from mirelay.protocol.api import MAX_UPLOAD_CHUNK_BYTES, QueueState
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.pages import PaySummary
 from mirelay.simulation.cluster.processes import ProcessGroup
-from tests.contributor.network import run_in_background, run_network, write_dataset
+from tests.contributor.network import (
+    EXAMPLES_PER_TURN,
+    run_in_background,
+    run_network,
+    write_dataset,
+)
 from tests.contributor.scripted import (
     ScriptedContributor,
     wait_for_condition,
@@ -58,10 +64,9 @@ async def test_check_needs_no_voucher_and_names_each_remedy(network, tmp_path, m
     text = " ".join(format_report(report).split())
     assert "locks a deposit" in text and "reveals your mix of classes" in text
     assert "No turn is settled yet" in text
-    paid_report = replace(report, pay=PaySummary(7, 4, 50, 2, 20, 1, 400))
-    assert (
-        "last 7 turns, 4 were paid, with a mean reward of 12.5; 2 cost a fee, and 1 lost"
-        in " ".join(format_report(paid_report).split())
+    paid_report = replace(report, pay=PaySummary(7, 4, 50, 1, 400))
+    assert "last 7 turns, 4 were paid, with a mean reward of 12.5, and 1 lost" in " ".join(
+        format_report(paid_report).split()
     )
     status = await network.client.get_status()
     assert (status.account_count, status.ticket_count) == (0, 0)
@@ -208,4 +213,4 @@ async def test_step_time_of_a_busy_machine_is_measured_again_at_the_next_call(ne
 
     state = await network.create_account()
     (turn,) = await network.contribute(state, network.create_options(), BusyContributor)
-    assert 0 < turn.latency_ms < 1e9
+    assert (turn.version, len(UsedExamples(state).ids)) == (1, EXAMPLES_PER_TURN)
