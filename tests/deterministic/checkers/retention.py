@@ -16,7 +16,7 @@ class RetentionOracle:
                     self._turn_hashes[event.turn_id] = {blob.hash for blob in event.segments}
                 case events.VersionAccepted():
                     self._version_hashes[event.version] = self._turn_hashes.get(event.turn_id, ())
-                case events.TurnClosed():
+                case events.TurnClosed() | events.TurnDeferred():
                     self._turn_hashes.pop(event.turn_id, None)
                 case events.VersionsArchived():
                     for version in range(event.archive.version_count):
