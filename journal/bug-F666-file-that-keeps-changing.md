@@ -28,3 +28,5 @@ Training on the old content instead would include what the user has just removed
 
 **Tried for that remainder.** The test of the deadline always counted one load. The open test passed, but only because the device took no turn. With the collection above and no change at all,
 it got no turn in 60 s, and never would. That trades a rare fee for the exclusion of every large collection, so it was not kept. `test_single_change_before_a_turn_costs_no_fee` is expected to fail.
+
+**Superseded.** Without fees, this code and its tests were [deleted](contributor-under-slots.md).

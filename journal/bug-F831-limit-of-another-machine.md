@@ -19,6 +19,5 @@ The ready machine, with 400, then locked a raised deposit of 800.
 A start now only lowers the recorded limit. A device raises it after its first accepted poll, or after `deposit_not_agreed` has lasted for a lease and a heartbeat, when no other device can be online.
 On real processes, the first machine now exits without a turn, and the second takes it. That costs the wait, also for a single machine that restarts to agree to a raised deposit: 12.5 s with turns of 3 minutes.
 
-**Still open.** A ready machine does not notice a higher limit that is recorded while it sleeps, or by a waiting client of an earlier release. The owner has then agreed to that limit, but on the other machine.
-A limit in each poll would close this, but replicas refuse unknown fields. A read before each poll would delay heartbeats, and a poll that is retried after a sleep would bypass it. Neither was built.
-`test_ready_machine_that_missed_another_agreement_keeps_its_limit` is expected to fail.
+**Final fix.** That missed a higher limit that was recorded while a ready machine slept. Each poll now carries the device's own
+`max_deposit`, and the ordering above was deleted. `test_ready_machine_that_missed_another_agreement_keeps_its_limit` covers it.

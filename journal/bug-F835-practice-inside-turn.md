@@ -12,3 +12,5 @@ If a turn arrives instead, it repeats neither the practice turn nor the uplink p
 **Cost.** One field, and one round trip before that practice turn. A leader of an earlier release does not report an uncommitted assignment.
 
 **Tests.** `tests/contributor/test_practice_during_assignment.py`.
+
+**Superseded.** Without fees, this code and its tests were [deleted](contributor-under-slots.md).

@@ -13,3 +13,5 @@
 **Cost.** Two more polls after a slow download or in a late turn. If her own link is down then, the holder encodes only once it is back.
 
 **Tests.** `tests/contributor/test_stale_time.py`. 2,000 seeds of the deterministic simulator passed.
+
+**Superseded.** Without fees, this code and its tests were [deleted](contributor-under-slots.md).

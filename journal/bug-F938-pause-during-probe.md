@@ -13,3 +13,5 @@
 **Cost.** One more probe after a link has become over four times slower.
 
 **Test.** `test_replica_that_pauses_during_the_probe_lowers_no_rate` in `tests/contributor/test_readiness_faults.py`. Its case without an earlier rate is expected to fail.
+
+**Superseded.** Without fees, this code and its tests were [deleted](contributor-under-slots.md).

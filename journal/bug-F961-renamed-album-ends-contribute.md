@@ -11,3 +11,5 @@
 **Cost.** That turn starts later, and can have few examples. If almost all photos are used, decoding can still outlast the deadline, as in [F666](bug-F666-file-that-keeps-changing.md).
 
 **Test.** `test_turn_decodes_as_many_renamed_photos_as_it_needs` in `tests/contributor/test_unfinished_files.py`.
+
+**Superseded.** Without fees, this code and its tests were [deleted](contributor-under-slots.md).

@@ -17,3 +17,5 @@ With a deadline of 30 s, the turn was accepted. That setting was not measured wi
 
 **Still open.** A restart scans every new file and decodes one part of them, even if the index has enough unused photos.
 `test_restart_in_a_turn_spends_no_time_on_unneeded_photos` in the same file shows the decoding, and is expected to fail.
+
+**Superseded.** Without fees, this code and its tests were [deleted](contributor-under-slots.md).

@@ -11,3 +11,5 @@
 **Cost.** That turn is paced by the earlier measurement.
 
 **Test.** `test_slow_device_practices_only_without_a_turn` in `tests/contributor/test_practice_during_assignment.py`.
+
+**Superseded.** Without fees, this code and its tests were [deleted](contributor-under-slots.md).

@@ -14,3 +14,5 @@ That was undone: it [released the task's file locks](bug-F985-scan-releases-file
 **Still open.** An unread file that keeps changing prevents turns if two reloads do not fit, at no fee, as it does directly in `DATA`. The client now names the newest file when changes recur.
 
 **Tests.** Two tests in `tests/contributor/test_appended_files.py` are expected to fail.
+
+**Superseded.** Without fees, this code and its tests were [deleted](contributor-under-slots.md).
