@@ -201,3 +201,28 @@ async def test_rejection_after_a_stop_releases_the_examples(tmp_path, is_offline
                 )
         assert (await network.wait_for_turn(1)).settlement.outcome is Outcome.REJECTED
     assert member.count_used_examples() == 0
+
+
+async def test_poll_for_a_voided_turn_locks_no_further_deposit(network):
+    """The void returns the ticket, and the revert restores the weights that the member holds."""
+
+    class LaggingContributor(ScriptedContributor):
+        async def send_poll(self):
+            reply = await super().send_poll()
+            if self.core.turn and reply.turn is None:
+                reply = await super().send_poll()  # As if the first reply were lost.
+                await asyncio.sleep(1)  # The latency of the link.
+            return reply
+
+        async def obtain_version(self, version):
+            if version:
+                await asyncio.Event().wait()
+            await super().obtain_version(version)
+
+    async with run_contributor(
+        network, 0, LaggingContributor, before_step=HeldTraining()
+    ) as member:
+        await network.contribute(await network.create_account(), network.create_options(seed=1))
+        await network.operator.revert_version(1, "Test")
+        assert (await finish_turn(member)).settlement.outcome is Outcome.VOIDED
+    assert (await network.get_account(member.device.directory)).turn_ids == (1,)

@@ -115,7 +115,8 @@ class CallList:
     def _create_assignment(self, account_id: str, time_ms: int) -> AssignTurn | None:
         """Return None unless the device holds the head, and agrees to the deposit."""
         head, presence = self._state.head, self._find_recent_presence(account_id, time_ms)
-        if presence is None or presence.weights_hash != head.weights_hash:
+        # A poll with a `turn_id` announces its weights only for that turn, which may be voided.
+        if presence is None or presence.turn_id or presence.weights_hash != head.weights_hash:
             return None
         deposit = self._state.parameters.deposit
         if deposit > (presence.max_deposit or deposit):
