@@ -107,13 +107,10 @@ def test_subclass_of_a_photo_task_selects_a_contributors_files(tmp_path):
             return super().load_dataset(path / "shared")
 
     write_photos(write_photos(tmp_path, [0, 1]) / "shared", [2])
-    assert len(SharedPhotoTask(PhotoOptions()).load_contributed_dataset(tmp_path, False)) == 1
+    assert len(SharedPhotoTask(PhotoOptions()).load_contributed_dataset(tmp_path)) == 1
 
 
-def test_subclass_of_a_photo_task_does_not_open_the_trash(tmp_path, monkeypatch):
-    monkeypatch.setattr("mirelay.tasks.photos.index._FILES_PER_COMMIT", 1)
-    monkeypatch.setattr("mirelay.tasks.photos.index._TURN_DECODING_TIMEOUT_S", 0)
-
+def test_subclass_of_a_photo_task_does_not_open_the_trash(tmp_path):
     class CustomTask(PhotoClassTask):
         def load_dataset(self, path):
             return super().load_dataset(path)
@@ -121,8 +118,7 @@ def test_subclass_of_a_photo_task_does_not_open_the_trash(tmp_path, monkeypatch)
     write_photos(tmp_path / "glass", [0, 1])
     write_photos(tmp_path / "Trash", [2])
     task = CustomTask(PhotoClassOptions(class_names=("glass", "trash")))
-    assert len(task.load_contributed_dataset(tmp_path, False)) == 2
+    assert len(task.load_contributed_dataset(tmp_path)) == 2
     write_photos(tmp_path / "glass" / "new", [3, 4])
-    dataset = task.load_contributed_dataset(tmp_path, True)  # It has one part of the new photos.
-    assert dataset.labels.tolist() == [0, 0, 0]
+    assert task.load_contributed_dataset(tmp_path).labels.tolist() == [0] * 4
     assert len(task.load_dataset(tmp_path)) == 5  # The operator's own class directory.

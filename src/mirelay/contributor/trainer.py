@@ -94,7 +94,7 @@ class Trainer:
         task = self.runner.task
         with self._selection.activate():
             dataset: Dataset = (
-                task.load_contributed_dataset(self._data_path, False)
+                task.load_contributed_dataset(self._data_path)
                 if hasattr(task, "load_contributed_dataset")
                 else task.load_dataset(self._data_path)
             )

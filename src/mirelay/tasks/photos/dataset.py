@@ -42,7 +42,6 @@ class PhotoDataset:
         self._photo_hashes = photo_hashes
         self.labels = labels
         self.file_stamps = None if index is None else np.array(index.file_stamps, np.int64)
-        self.has_pending_files = index is not None and index.has_pending_files
         self._read_pixels = read_pixels
 
     def __len__(self) -> int:
@@ -115,16 +114,13 @@ def load_photos(
     options: PhotoOptions,
     *,
     is_contributed: bool = False,
-    ignores_new_files: bool = False,
 ) -> PhotoDataset:
     dataset_type = LabelledPhotoDataset if options.get_class_names() else PhotoDataset
     if path.is_file():
         images, labels = _read_pack(path, options)
         photo_hashes = [compute_photo_hash(pixels) for pixels in images]
         return dataset_type(photo_hashes, labels, images.__getitem__)
-    index = update_index(
-        path, options, is_contributed=is_contributed, ignores_new_files=ignores_new_files
-    )
+    index = update_index(path, options, is_contributed=is_contributed)
     return dataset_type(
         index.photo_hashes, np.array(index.labels, np.int64), index.read_pixels, index
     )

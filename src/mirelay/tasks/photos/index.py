@@ -2,14 +2,12 @@
 
 import contextlib
 import functools
-import math
 import os
 import sqlite3
-import time
 from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from pathlib import Path
 
 from blake3 import blake3
@@ -35,7 +33,6 @@ MAX_CACHE_BYTES = 2 << 30
 
 _MAX_THREAD_COUNT = 8
 _FILES_PER_COMMIT = 128  # An interruption loses at most this many files.
-_TURN_DECODING_TIMEOUT_S = 1.0
 
 # These can end without a change to the file, so every update tries the file again.
 _TEMPORARY_REASONS = (SkipReason.UNREADABLE, SkipReason.NO_HEIC_DECODER)
@@ -59,7 +56,6 @@ class PhotoIndex:
     cache: ThumbnailCache
     image_size: int
     is_contributed: bool
-    has_pending_files: bool = False  # Another update would decode more files.
 
     def read_pixels(self, index: int) -> Pixels:
         """A damaged thumbnail must not end a turn, so its source file replaces it."""
@@ -88,13 +84,9 @@ def update_index(
     on_progress: IndexProgress | None = None,
     *,
     is_contributed: bool = False,
-    ignores_new_files: bool = False,
     checks_pages: bool = False,
 ) -> PhotoIndex:
-    """Decode the files that are new or changed. `on_progress` may raise to cancel the update.
-
-    `ignores_new_files` decodes only a sample of them, for about `_TURN_DECODING_TIMEOUT_S`.
-    """
+    """Decode the files that are new or changed. `on_progress` may raise to cancel the update."""
     image_size, class_names = options.resolve_preset().image_size, options.get_class_names()
     scan = scan_directory(directory, class_names, is_contributed=is_contributed)
     cache_path = get_cache_path(directory, image_size, class_names)
@@ -104,18 +96,12 @@ def update_index(
         if checks_pages:
             cache.check_pages()
         new_files = _remove_outdated_records(cache, scan.files)
-        deadline = math.inf
-        if ignores_new_files:  # In the order of the paths, the sample would have a single class.
-            new_files.sort(key=lambda file: blake3(file.path).digest())
-            deadline = time.monotonic() + _TURN_DECODING_TIMEOUT_S
-        has_pending_files = _decode_files(
-            cache, directory, new_files, image_size, on_progress, deadline
-        )
+        _decode_files(cache, directory, new_files, image_size, on_progress)
         cache.add_missing_signatures(_convert_thumbnail)
         index = _create_index(cache, scan, image_size, is_contributed)
         if not index.photo_hashes:
             raise TaskError(_describe_empty_index(directory, class_names, index.skipped_paths))
-        return replace(index, has_pending_files=has_pending_files)
+        return index
 
     try:
         try:
@@ -163,10 +149,7 @@ def _decode_files(
     files: Sequence[PhotoFile],
     image_size: int,
     on_progress: IndexProgress | None,
-    deadline: float = math.inf,
-) -> bool:
-    """Return whether `deadline` left files undecoded. It applies only after the first photo."""
-    has_photo = False
+) -> None:
     old_records = cache.read_records() if files else {}
     decode_file = functools.partial(_decode_file, directory, image_size, old_records)
     # Pillow releases the interpreter lock while it decodes and resizes.
@@ -175,8 +158,6 @@ def _decode_files(
         for start in range(0, len(files), _FILES_PER_COMMIT):
             if cache.get_size_bytes() >= MAX_CACHE_BYTES and files[start].path not in old_records:
                 break
-            if has_photo and time.monotonic() >= deadline:
-                return True
             batch = files[start : start + _FILES_PER_COMMIT]
             records, thumbnails = {}, {}
             for file, (record, thumbnail) in zip(
@@ -188,10 +169,8 @@ def _decode_files(
                 if on_progress is not None:
                     on_progress(start + len(records), len(files))
             cache.write_records(records, thumbnails)
-            has_photo = has_photo or bool(thumbnails)
     finally:
         executor.shutdown(cancel_futures=True)
-    return False
 
 
 def _decode_file(

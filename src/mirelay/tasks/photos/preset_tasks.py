@@ -38,7 +38,7 @@ _MAX_NARROW_WIDTH = 384  # A wider model has no memory for larger batches or for
 
 
 # A subclass's `load_dataset` takes only a path, so it cannot pass these on to `super()`.
-_loader_arguments = ContextVar[dict[str, bool]]("loader_arguments")
+_is_contributed = ContextVar("is_contributed", default=False)
 
 
 class _PhotoTask:
@@ -74,15 +74,14 @@ class _PhotoTask:
         return defaults | {name: value for name, value in given.items() if value}
 
     def load_dataset(self, path: Path) -> Dataset:
-        return load_photos(path, self._options, **_loader_arguments.get({}))
+        return load_photos(path, self._options, is_contributed=_is_contributed.get())
 
-    def load_contributed_dataset(self, path: Path, ignores_new_files: bool) -> Dataset:
-        arguments = {"is_contributed": True, "ignores_new_files": ignores_new_files}
-        token = _loader_arguments.set(arguments)
+    def load_contributed_dataset(self, path: Path) -> Dataset:
+        token = _is_contributed.set(True)
         try:
             return self.load_dataset(path)
         finally:
-            _loader_arguments.reset(token)
+            _is_contributed.reset(token)
 
     def pack_dataset(self, source: Path, destination: Path) -> None:
         write_pack(load_photos(source, self._options), self._options, destination)
