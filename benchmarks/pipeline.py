@@ -32,7 +32,7 @@ WORKLOADS = {
         for name in ("idle", "slow", "vanish", "cheat", "staller")
     },
     **{f"three-and-100-{name}": Workload({"honest": 3, name: 100}) for name in ("idle", "staller")},
-    "uneven-collections": Workload({"honest": 200}, min_training_ms=5000),
+    "uneven-collections": Workload({"honest": 200}, training_range_ms=(5000, 180_000)),
     "saturated": Workload({"honest": 200}, parameters={"pipeline_depth": 10}),
     **{
         f"{prefix}-{name}": Workload(

@@ -32,7 +32,7 @@ class Workload:
     behaviors: dict[str, int]
     link_sigma: float = 0.0  # Of the logarithm of the rates, around 100 Mbit/s down and 20 up.
     gate_ms: int = 4000
-    min_training_ms: int = TURN_MS  # Collections last from this to the turn duration, uniformly.
+    training_range_ms: tuple[int, int] = (TURN_MS, TURN_MS)  # How long collections last.
     parameters: dict[str, int] = field(default_factory=dict)
     newcomer_shares: dict[str, int] = field(
         default_factory=lambda: {"honest": 85, "vanish": 5, "cheat": 10}
@@ -127,7 +127,7 @@ class Device:
 
     def _run_turn(self):
         model, generator, start_ms = self._model, self._model.generator, self._model.clock.time_ms
-        training_ms = generator.uniform(model.workload.min_training_ms, TURN_MS)
+        training_ms = generator.uniform(*model.workload.training_range_ms)
         ready_ms = start_ms + {"staller": 0, "spoiler": 0, "liar": math.inf}.get(
             self.behavior, training_ms
         )

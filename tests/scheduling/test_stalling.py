@@ -14,7 +14,9 @@ def create_harness(account_count, **parameters):
 
 
 def test_hundred_devices_that_never_download_only_delay_the_start():
-    model = RelayModel(Workload({"honest": 3, "idle": 100}), seed=0)
+    """Turns last up to an interval, because three people cannot fill the pipeline otherwise."""
+    workload = Workload({"honest": 3, "idle": 100}, training_range_ms=(45_000, 45_000))
+    model = RelayModel(workload, seed=0)
     interval_ms = model.state.parameters.interval_ms
     model.run_until(16 * interval_ms)
     assert model.state.head.version >= 10
