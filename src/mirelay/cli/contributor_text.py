@@ -111,7 +111,7 @@ def format_statement(statement: Statement) -> str:
         (" ", statement.vouchers, "Vouchers"),
         ("+", statement.rewards, "Rewards"),
         ("+", statement.challenge_awards, "Challenge awards"),
-        ("-", statement.forfeited_deposits, "Lost deposits"),
+        ("-", statement.forfeited_deposits, "Lost deposits and fees"),
         ("-", statement.forfeited_bonds, "Lost challenge bonds"),
         ("-", statement.withdrawn, "Withdrawn"),
         ("-", statement.locked, "Locked in open turns and challenges"),

@@ -221,11 +221,10 @@ class PresenceReply(Message, frozen=True):
     position: int | None = None  # More senior online tickets or, with a turn, ready members.
     turn: Turn | None = None
     head: Version | None = None  # For a called or assigned device, as is `revision`.
-    # Changes with every field but `time_ms`, `priority_token` and `is_assigning`.
+    # Changes with every field but `time_ms` and `priority_token`.
     revision: str | None = None
     priority_token: str | None = None  # Exempts a called or assigned device from download pacing.
     terms_revision: int = 0  # The sum of the current `parameters_revision` and `recipe_revision`.
-    is_assigning: bool = False  # An assignment to this account is proposed, and may still commit.
     slot: SlotState = SlotState.NONE
 
 

@@ -131,8 +131,7 @@ class Scheduler:
         if queue_state in (QueueState.CALLED, QueueState.ASSIGNED):
             revision = blake3(msgspec.json.encode(reply)).hexdigest(8)
             reply = replace(reply, head=head, revision=revision)
-        is_assigning = turn is None and account_id == self._assigning_id  # It ends no held poll.
-        return replace(reply, time_ms=time_ms, is_assigning=is_assigning)
+        return replace(reply, time_ms=time_ms)
 
     def compute_hold_ms(self, account_id: str) -> int:
         """Return how long to hold the account's poll while its reply is unchanged."""
