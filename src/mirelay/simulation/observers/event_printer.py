@@ -28,7 +28,7 @@ class EventPrinter:
         self._console = console
         self._start_s = time.monotonic()
         self._queue: asyncio.Queue[Event] = asyncio.Queue()
-        self._failed_turn_ids: list[int] = []  # Since the last submission.
+        self._failed_turn_id: int | None = None  # The newest since the last submission.
 
     def print_line(self, text: str, style: str = "") -> None:
         prefix = f"{time.monotonic() - self._start_s:6.1f} s  "
@@ -45,12 +45,12 @@ class EventPrinter:
             self.print_line(f"Version 0 has test loss {await scorer.score_version(0):.3f}.")
         while True:
             match event := await self._queue.get():
-                case events.TurnSubmitted() if self._failed_turn_ids:
-                    text = f"replaces turn {' and '.join(map(str, self._failed_turn_ids))}"
+                case events.TurnSubmitted() if self._failed_turn_id:
+                    text = f"replaces turn {self._failed_turn_id}"
                     self._print_turn(progress, event.turn_id, text, "yellow")
-                    self._failed_turn_ids.clear()
+                    self._failed_turn_id = None
                 case events.TurnDeferred():
-                    self._failed_turn_ids.append(event.turn_id)
+                    self._failed_turn_id = event.turn_id
                     text = f"deferred. {describe_reasons(event.deferral.reasons)}"
                     self._print_turn(progress, event.turn_id, text, "yellow")
                 case events.TurnRefused():
@@ -71,7 +71,7 @@ class EventPrinter:
                 case events.TurnClosed():
                     turn = progress.turns[event.turn_id]
                     if not (turn.acceptance or turn.is_deferred):
-                        self._failed_turn_ids.append(event.turn_id)
+                        self._failed_turn_id = event.turn_id
                     style = _OUTCOME_STYLES.get(event.outcome, "yellow")
                     self._print_turn(progress, event.turn_id, _describe_settlement(event), style)
             self._queue.task_done()
