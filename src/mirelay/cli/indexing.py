@@ -16,6 +16,7 @@ from mirelay.storage.files import write_file_atomically
 from mirelay.tasks.photos.options import PHOTO_OPTION_TYPES
 from mirelay.tasks.pretrained.extras import require_extras
 from mirelay.tasks.registry import TEXT_TASK_NAME
+from mirelay.tasks.sequences.options import SEQUENCE_SUFFIXES, ChatOptions, SpeechOptions
 from mirelay.tasks.task import TaskError, parse_options
 
 if TYPE_CHECKING:
@@ -35,7 +36,11 @@ def index_with_progress(
 ) -> None:
     """Report on standard error. Other tasks, and packed datasets, need no index."""
     if task_name == TEXT_TASK_NAME and path.is_dir():
-        _report_skipped_text(path)
+        from mirelay.tasks.text.files import scan_text_files  # It imports NumPy.
+
+        _report_skipped_paths(scan_text_files(path).skipped_paths)
+    if task_name in SEQUENCE_SUFFIXES:
+        _report_sequences(task_name, options, path)
     if task_name not in PHOTO_OPTION_TYPES or not path.is_dir():
         return
     # Imported here, because the other tasks need neither Pillow nor SQLite.
@@ -68,10 +73,25 @@ def index_with_progress(
         raise TaskError(f"{lines[0]} A turn needs at least {min_photo_count}.")
 
 
-def _report_skipped_text(directory: Path) -> None:
-    from mirelay.tasks.text.files import scan_text_files  # It imports NumPy.
+def _report_sequences(task_name: str, options: Mapping[str, Any], path: Path) -> None:
+    # Imported here, because they import NumPy.
+    from mirelay.tasks.chat.reader import ChatReader
+    from mirelay.tasks.sequences.examples import is_pack
+    from mirelay.tasks.speech.reader import SpeechReader
 
-    skipped_paths = scan_text_files(directory).skipped_paths
+    if is_pack(path):
+        return
+    reader = (
+        ChatReader(parse_options(task_name, options, ChatOptions))
+        if task_name == "chat"
+        else SpeechReader(parse_options(task_name, options, SpeechOptions))
+    )
+    reader.read_path(path)
+    click.echo(f"{format_path(path)} has {len(reader.examples):,} usable examples.", err=True)
+    _report_skipped_paths(reader.skipped_items)
+
+
+def _report_skipped_paths(skipped_paths: Sequence["SkippedPath"]) -> None:
     lines = list(_summarize_skipped_paths(skipped_paths, max_count=len(skipped_paths)))
     if len(skipped_paths) > _MAX_LISTED_PATH_COUNT:
         with contextlib.suppress(OSError):  # Without a cache directory, every path is printed.

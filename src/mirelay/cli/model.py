@@ -1,6 +1,7 @@
 """`mirelay model`: export the weights."""
 
 import os
+import tempfile
 from pathlib import Path
 
 import click
@@ -16,6 +17,7 @@ from mirelay.cli.client_options import (
 )
 from mirelay.cli.common import exclusive_json_option, print_result, run_command
 from mirelay.client.exports import ModelExport, export_model
+from mirelay.client.task_files import fetch_task
 from mirelay.contributor.state import StateDirectory
 from mirelay.protocol.evaluations import describe_evaluation
 from mirelay.protocol.network import TaskSpecification
@@ -74,9 +76,11 @@ def export_weights(
             "file. Name a file."
         )
 
-    async def fetch_task() -> TaskSpecification:
+    task_directory = click.get_current_context().with_resource(tempfile.TemporaryDirectory())
+
+    async def download_task() -> TaskSpecification:
         async with create_reading_client(directory, invite) as client:
-            return (await client.get_genesis()).task
+            return await fetch_task(client, Path(task_directory))
 
     view_error: str | None = None
 
@@ -108,7 +112,7 @@ def export_weights(
         )
 
     if code_path is not None:
-        task = run_command(fetch_task())
+        task = run_command(download_task())
         code = generate_model_code(task.name, msgspec.json.decode(task.options_json))
         write_output(code_path, code.encode())
     if model_directory is None:
@@ -116,7 +120,7 @@ def export_weights(
     else:
         from mirelay.tasks.pretrained import export as pretrained_export  # It loads torch.
 
-        backbone_task = pretrained_export.load_pretrained_task(run_command(fetch_task()))
+        backbone_task = pretrained_export.load_pretrained_task(run_command(download_task()))
         with stage_directory(model_directory) as staging_directory:
             result = run_command(download_model())
             provenance = run_command(describe_provenance(result))

@@ -21,6 +21,7 @@ from mirelay.client.base_client import DEFAULT_TIMEOUT_S
 from mirelay.client.concurrency import run_until_first_exit
 from mirelay.client.confirmed_reads import OutdatedViewError, confirm_current_view
 from mirelay.client.network_client import NetworkClient
+from mirelay.client.task_files import fetch_task
 from mirelay.contributor.battery import watch_battery
 from mirelay.contributor.check.readiness import ReadinessCheck, ReadinessReport
 from mirelay.contributor.check.resources import measure_available_disk_bytes, require_resources
@@ -199,7 +200,7 @@ class Session:
         has_link_limit = limits.download_bytes_per_s or limits.upload_bytes_per_s
         if has_link_limit and not self._has_pending_turn:  # A lease cannot wait for a download.
             (await fetch_link_requirements(client)).check_limits(limits)
-        return (await client.get_genesis()).task
+        return await fetch_task(client, self._device.directory.path)
 
     async def _create_options(self, client: NetworkClient) -> WorkOptions:
         requirements = await _fetch_requirements(client)

@@ -19,10 +19,12 @@ from mirelay.protocol.network import TaskSpecification
 from mirelay.tasks.photos.options import PHOTO_OPTION_TYPES
 from mirelay.tasks.photos.scanning import PhotoFile, scan_directory
 from mirelay.tasks.registry import TEXT_TASK_NAME
+from mirelay.tasks.sequences.options import SEQUENCE_SUFFIXES
 from mirelay.tasks.text.files import TEXT_SUFFIXES
 
 _RECURRENCE_WINDOW_S = 600.0
-_SCANNING_TASK_NAMES = (*PHOTO_OPTION_TYPES, TEXT_TASK_NAME)  # They record each example's file.
+_SUFFIXES_BY_TASK = {TEXT_TASK_NAME: TEXT_SUFFIXES, **SEQUENCE_SUFFIXES}
+_SCANNING_TASK_NAMES = (*PHOTO_OPTION_TYPES, *_SUFFIXES_BY_TASK)  # They read only scanned files.
 
 
 @runtime_checkable
@@ -67,7 +69,8 @@ def list_data_files(task: TaskSpecification, directory: Path) -> list[PhotoFile]
     """Return the files that a built-in task may read, under the active `DataSelection`."""
     class_names = msgspec.json.decode(task.options_json).get("class_names", ())
     files = scan_directory(directory, class_names, is_contributed=True).files
-    return [item for item in files if task.name != TEXT_TASK_NAME or _has_text_suffix(item.path)]
+    suffixes = _SUFFIXES_BY_TASK.get(task.name)
+    return [item for item in files if not suffixes or _get_suffix(item.path) in suffixes]
 
 
 def read_directory_stamps(task: TaskSpecification, data_path: Path) -> frozenset[int]:
@@ -123,5 +126,5 @@ def _read_stamps(paths: Iterable[Path]) -> frozenset[int]:
     return frozenset(stamps)
 
 
-def _has_text_suffix(path: bytes) -> bool:
-    return Path(os.fsdecode(path)).suffix.lower() in TEXT_SUFFIXES
+def _get_suffix(path: bytes) -> str:
+    return Path(os.fsdecode(path)).suffix.lower()

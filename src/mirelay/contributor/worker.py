@@ -16,6 +16,7 @@ from typing import TYPE_CHECKING
 import numpy as np
 
 from mirelay.client.network_client import NetworkClient
+from mirelay.client.task_files import fetch_task
 from mirelay.contributor.data_retries import retry_data_load
 from mirelay.contributor.data_stamps import (
     ChangeTracker,
@@ -90,7 +91,7 @@ class Worker:
             await self.refresh_dataset()
             await self._select_examples()
             return
-        task = (await self.client.get_genesis()).task
+        task = await fetch_task(self.client, self.device.directory.path)
 
         async def load_first_dataset() -> None:
             task_file = await self.check_options()

@@ -44,6 +44,7 @@ from mirelay.replica.disk.data_directory import initialize_data_directory
 from mirelay.storage.directories import stage_directory
 from mirelay.tasks.recipe import encode_recipe
 from mirelay.tasks.registry import find_task_source
+from mirelay.tasks.sequences.options import SEQUENCE_SUFFIXES
 from mirelay.tasks.source_imports import compute_import_hashes
 from mirelay.validation.calibration import encode_calibration
 from mirelay.weights.manifest import Manifest
@@ -132,6 +133,9 @@ def _write_directories(
     with tempfile.TemporaryDirectory(dir=layout.directory) as name:
         weights_path = Path(name) / "weights"
         save_weights(model.weights, weights_path)
+        options = dict(specification.task_options)
+        has_processor = specification.task in SEQUENCE_SUFFIXES
+        processor_paths = [Path(options.pop("processor_file"))] if has_processor else []
         genesis = Genesis(
             name=specification.name,
             operator_key=operator_key.public_key,
@@ -141,12 +145,13 @@ def _write_directories(
             ),
             task=TaskSpecification(
                 name=specification.task,
-                options_json=encode_canonical_json(specification.task_options).decode(),
+                options_json=encode_canonical_json(options).decode(),
                 calibration_json=encode_calibration(model.calibration),
                 secret_data_hash=model.secret_data_hash,
                 recipe_json=encode_recipe(model.recipe),
                 source_hash=model.source_hash,
                 import_hashes=import_hashes or UNSET,
+                processor=_compute_blob_reference(*processor_paths) if has_processor else UNSET,
             ),
             weights_hash=model.weights.compute_hash(),
             weights=_compute_blob_reference(weights_path),
@@ -156,7 +161,7 @@ def _write_directories(
         save_minimum_turn_ms(layout.operator_directory, model.minimum_turn_ms)
         for index in range(len(specification.replicas)):
             data_directory = layout.get_data_directory(Role.REPLICA, index)
-            initialize_data_directory(data_directory, genesis, [weights_path])
+            initialize_data_directory(data_directory, genesis, [weights_path, *processor_paths])
 
 
 def _write_nodes(

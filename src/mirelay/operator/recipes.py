@@ -9,6 +9,7 @@ from msgspec.structs import asdict
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import WeightsSynchronizer
+from mirelay.client.task_files import fetch_task
 from mirelay.operator.administration import Change, Operator, find_differences
 from mirelay.operator.initial_model import InitialModel
 from mirelay.operator.minimum_turn import (
@@ -208,7 +209,7 @@ async def _fetch_revision(operator: Operator, client: NetworkClient) -> _Revisio
 
 
 async def _load_task(operator: Operator, client: NetworkClient) -> Task:
-    specification = (await client.get_genesis()).task
+    specification = await fetch_task(client, operator.directory)
     return await run_cancellable_thread(load_pinned_task, specification, operator.find_task_file())
 
 

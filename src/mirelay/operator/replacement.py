@@ -20,6 +20,7 @@ from msgspec.structs import asdict, replace
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.generation_file import GenerationFile
 from mirelay.client.network_client import NetworkClient
+from mirelay.client.task_files import fetch_task
 from mirelay.operator import layout as names
 from mirelay.operator.administration import Operator
 from mirelay.operator.health import fetch_replica_health, get_majority_count
@@ -174,7 +175,7 @@ class _Replacement:
         from mirelay.operator.secret_check import stage_committed_secret
         from mirelay.tasks.pinning import load_pinned_task
 
-        specification = (await self._client.get_genesis()).task
+        specification = await fetch_task(self._client, self._operator.directory)
         task_file = self._operator.find_task_file()
         task = await run_cancellable_thread(load_pinned_task, specification, task_file)
         return await run_cancellable_thread(

@@ -4,6 +4,7 @@ import glob
 from pathlib import Path
 
 from mirelay.client.synchronizer import WeightsSynchronizer
+from mirelay.client.task_files import fetch_task
 from mirelay.client.transfers import download_blob
 from mirelay.operator.administration import Operator
 from mirelay.operator.layout import CONFIG_FILE, SECRET_DATA_NAME
@@ -40,7 +41,8 @@ async def rotate_secret_data(directory: Path, secret_data: Path) -> Rotation:
     with create_temporary_directory(operator.directory) as temporary_directory:
         public_path = temporary_directory / "public-data"
         async with operator.connect() as client:
-            specification, status = (await client.get_genesis()).task, await client.get_status()
+            specification = await fetch_task(client, temporary_directory)
+            status = await client.get_status()
             head = await WeightsSynchronizer(client, temporary_directory).get_weights(
                 status.version
             )

@@ -57,8 +57,9 @@ def _import_pretrained_model(
 
 
 def pack_directory(task: Task, source: Path, destination: Path) -> Path:
-    """Return `destination`, or `source` if it is a file or the task cannot pack it."""
-    if not (source.is_dir() and isinstance(task, PackingTask)):
+    """Return `destination`, or `source` if the task cannot pack it."""
+    is_packable = source.is_dir() or getattr(task, "packs_files", False)
+    if not (is_packable and isinstance(task, PackingTask)):
         return source
     try:
         with convert_write_error(destination):

@@ -126,6 +126,7 @@ class TaskSpecification(Message, frozen=True):
     recipe_json: str | None = None
     # By top-level package. Without any, the field is omitted, so earlier entries keep their hash.
     import_hashes: dict[str, Hash] | UnsetType = UNSET
+    processor: BlobReference | UnsetType = UNSET  # The tokenizer of `chat` or `speech`.
 
 
 class RecipeRecord(Message, frozen=True):
@@ -148,4 +149,6 @@ class Genesis(Message, frozen=True):
 
     @property
     def blobs(self) -> tuple[BlobReference, ...]:
-        return tuple(filter(None, (self.weights, self.task.public_data)))
+        return tuple(
+            filter(None, (self.weights, self.task.public_data, self.task.processor or None))
+        )

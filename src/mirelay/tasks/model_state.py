@@ -72,6 +72,8 @@ def bind_weights(model: nn.Module, weights: Weights) -> Iterator[None]:
                 parameters[name].data = from_dlpack(values).to(state[name].device)
             else:
                 state[name].copy_(from_dlpack(values))
+        if callback := vars(model).get("on_frozen_tensors"):  # `PrefixCache` sets it.
+            callback(model, weights.frozen)
         yield
     finally:
         for name, parameter in parameters.items():

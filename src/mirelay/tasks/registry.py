@@ -16,11 +16,15 @@ BUILT_IN_TASKS = {
     "masked-tokens": "mirelay.tasks.synthetic.tokens:create_task",
     "masked-photos": "mirelay.tasks.photos.tasks:create_masked_task",
     "photo-classes": "mirelay.tasks.photos.tasks:create_class_task",
+    "chat": "mirelay.tasks.chat.task:create_task",
+    "speech": "mirelay.tasks.speech.task:create_task",
     TEXT_TASK_NAME: "mirelay.tasks.text.task:create_task",
 }
 # Each converts a library's model directory to the task's options and a checkpoint.
 MODEL_IMPORTERS = {
     "photo-classes": "mirelay.tasks.photos.backbones.conversion:import_model",
+    "chat": "mirelay.tasks.chat.conversion:import_model",
+    "speech": "mirelay.tasks.speech.conversion:import_model",
 }
 
 

@@ -6,6 +6,7 @@ import time
 from collections.abc import AsyncIterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager, nullcontext
+from pathlib import Path
 from typing import NoReturn
 
 import numpy as np
@@ -19,10 +20,11 @@ from mirelay.client.errors import (
     NetworkUnavailableError,
 )
 from mirelay.client.network_client import NetworkClient
+from mirelay.client.task_files import fetch_task
 from mirelay.protocol.api import Job, JobKind
 from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.errors import ErrorCode, RequestError
-from mirelay.protocol.network import Genesis
+from mirelay.protocol.network import Genesis, TaskSpecification
 from mirelay.protocol.node_config import ValidatorConfig
 from mirelay.protocol.rules_versions import UpgradeRequiredError
 from mirelay.protocol.signing import SigningKey
@@ -80,10 +82,11 @@ async def run_validator(config: ValidatorConfig, observer: Observer | None = Non
             async with _suppress_transient_error("Storing the replicas' URLs"):
                 await store_restored_urls(config)
         async with create_validator_client(config, observer) as client:
-            genesis = await _wait_for_genesis(client)
+            task = await _wait_for_task(client, config.data_directory)
+            genesis = await client.get_genesis()
             workers = (
-                Worker(config, genesis.task, gate_executor),
-                Worker(config, genesis.task, review_executor),
+                Worker(config, task, gate_executor),
+                Worker(config, task, review_executor),
             )
             await _Validator(config, key, client, genesis, workers).serve_network()
 
@@ -307,10 +310,10 @@ class _Validator:
             _logger.info("The verdict of job %s is obsolete: %s", job.job_id, error)
 
 
-async def _wait_for_genesis(client: NetworkClient) -> Genesis:
+async def _wait_for_task(client: NetworkClient, directory: Path) -> TaskSpecification:
     while True:
         try:
-            return await client.get_genesis()
+            return await fetch_task(client, directory)
         except NetworkUnavailableError as error:
             _logger.warning("Waiting for the replicas: %s", error)
             await asyncio.sleep(_RETRY_DELAY_S)

@@ -29,7 +29,7 @@ class SkippedPath(NamedTuple):
     """A file or directory that gives no example."""
 
     path: bytes  # Relative to the dataset's directory.
-    reason: SkipReason
+    reason: str
 
 
 class Scan(NamedTuple):

@@ -1,0 +1,63 @@
+# Built-in `chat` and `speech`
+
+## Problem
+
+Fine-tuning SmolLM2 or Whisper needed a custom task of 50 to 73 lines, and a script for its checkpoint. Every contributor had to trust that
+code, and to download an unpinned tokenizer. Each operator would meet the same faults again: an untrained end token, an empty loss mask, two
+start tokens, or audio that is cut while its transcript stays whole.
+
+## How the tokenizer reaches contributors
+
+| Option | Verdict |
+|---|---|
+| From the hub, at a commit | Impossible for a local directory, and a validator's service has no home directory |
+| Compressed in the genesis record | SmolLM2's has 425 kB after xz, before base64. An entry has at most 1 MiB, which a vocabulary of three times that size would exceed. |
+| As a frozen tensor | A contributor checks her data before she downloads any weights. |
+| **A second blob of the genesis record** | Built. Replicas already store, repair and back up such blobs. |
+
+`fetch_task` downloads it, and puts its path into the local copy of the task's options. So no code that creates a task changed.
+
+A chat template is a Jinja program, which would be the operator's code in a sandbox on every laptop. `network init` instead renders it
+with placeholders, and records the text between each pair of roles. It then requires the template's own output for 64 training conversations.
+The offsets of the replies follow from that text, so the loss mask needs no `{% generation %}` block and no search for tokens. The cost: a
+template that moves the system message loses conversations that have one, and a date in a template stays that of `init`.
+
+## What validators record
+
+They differentiate the loss with respect to the last module's output. For 32 conversations of 512 tokens, SmolLM2's logits would have 3.2 GB.
+So the output layer runs only on target positions, and a last module without parameters returns each target token's log-odds, of which the loss
+is a function. The gate therefore does not see changes among wrong tokens. **No cheater was run against these tasks.**
+
+## Defaults
+
+Turns train the top quarter of the blocks, up to 25M parameters: 7 of SmolLM2-135M's 30, and 2 of Whisper-Tiny's decoder. That follows an
+offline chain on CIFAR-100, in which one LoRA reached 53.7% and the top three blocks 64.5%. It was not compared on chat or speech.
+
+The table has the held-out loss after one pass with AdamW and batches of 8, for one seed. The chat data were 256 questions about docstrings of
+Python packages, and the speech data 128 recordings of the Free Spoken Digit Dataset.
+
+| Rate | Pretrained | 0.00001 | 0.00003 | **0.0001** | 0.0003 | 0.001 |
+|---|---|---|---|---|---|---|
+| SmolLM2-135M-Instruct | 4.61 | 4.39 | 4.08 | 3.77 | 3.64 | 3.74 |
+| Whisper-Tiny | 1.478 | 0.243 | 0.042 | 0.025 | 0.037 | 0.173 |
+
+A fixed rate saves `init` its search. LoRA's rate of 0.0005 is a guess.
+
+## Computing the frozen layers once
+
+For Whisper the cached value is the encoder's output. For a causal model it is the last frozen block's. Calling the upper blocks directly would
+need each architecture's masks and positions. So the model's own `forward` runs, while the frozen blocks return the cached tensor.
+`init` tests that on the model, and disables it if the logits differ or it fails, as for Bloom. Dropout is off, so the value depends only on the example.
+
+- An entry's key includes a hash of the frozen weights, because a contributor practices on random weights first.
+- It is in memory only, up to 3 GiB or an eighth of the available memory, and is erased whenever the dataset is loaded.
+- Only evaluations add entries. So validators and `init` gain now. A contributor gains once she evaluates her examples while she waits, which is not built.
+- `photo-classes` does not use it yet, because its augmentation must first depend on the example alone.
+
+## Reading files
+
+PyAV was chosen over libsndfile because phones record M4A and browsers WebM. FFmpeg gets a list of permitted containers, since a playlist
+can name other files. A table's row can only select a file that the scan returned.
+
+My first reader never unquoted TSV, because Common Voice has unbalanced quotation marks. Generated variants of a table showed that it then kept half
+of a spreadsheet's quoted cell with a line break. TSV is now unquoted if that is valid and merges no rows.

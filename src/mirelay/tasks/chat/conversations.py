@@ -1,0 +1,93 @@
+"""Normalizes the common schemas of conversations, and formats them for a model."""
+
+import itertools
+from collections.abc import Mapping, Sequence
+from typing import Any, NamedTuple
+
+from mirelay.tasks.sequences.examples import UnusableError, get_first_value, normalize_record
+
+_ROLES = {
+    **dict.fromkeys(("system", "developer"), "system"),
+    **dict.fromkeys(("user", "human"), "user"),
+    **dict.fromkeys(("assistant", "gpt", "model", "bot"), "assistant"),
+}
+_PROMPT_KEYS = ("instruction", "prompt", "question", "context", "input")
+_REPLY_KEYS = ("completion", "output", "response", "answer")
+
+
+class Message(NamedTuple):
+    role: str
+    content: str
+    is_target: bool
+
+
+def parse_conversation(record: Mapping[str, Any]) -> list[Message] | None:
+    """Return the messages up to the last reply that is trained, or None for another schema."""
+    if get_first_value(record, "tools", "functions"):
+        raise UnusableError("uses tools, which are not supported")
+    items = get_first_value(record, "messages", "conversations", "conversation")
+    if items is None and (items := _convert_prompt_record(record)) is None:
+        return None
+    if not isinstance(items, list):
+        raise UnusableError("its messages are not a list")
+    messages = list(map(_parse_message, items))
+    if "system" in record and all(item.role != "system" for item in messages):
+        messages.insert(0, Message("system", parse_content(record["system"]), False))
+    messages = [item for item in messages if item.content or item.role != "system"]
+    while messages and not messages[-1].is_target:
+        messages.pop()
+    if not messages:
+        raise UnusableError("has no reply of the assistant")
+    if not all(item.content for item in messages):
+        raise UnusableError("has an empty message")
+    return messages
+
+
+def parse_content(content: Any) -> str:
+    if isinstance(content, list):
+        parts: list[Any] = [
+            item.get("text") if isinstance(item, dict) else item for item in content
+        ]
+        content = "".join(parts) if all(isinstance(part, str) for part in parts) else None
+    if not isinstance(content, str):
+        raise UnusableError("has a message that is not text")
+    return content.replace("\r\n", "\n").strip()
+
+
+def list_separator_keys(roles: Sequence[str]) -> list[str]:
+    """Name the text before each message, and after the last one, which is a reply."""
+    return list(map(" ".join, itertools.pairwise(["start", *roles[:-1], "last", "end"])))
+
+
+def format_conversation(
+    messages: Sequence[Message], separators: Mapping[str, str]
+) -> tuple[str, list[range]]:
+    """Return the model's input, and the offsets of each message's content in it."""
+    keys = list_separator_keys([message.role for message in messages])
+    if not separators.keys() >= set(keys):
+        raise UnusableError("the model's chat template does not support its order of roles")
+    parts = [separators[keys[0]]]
+    for message, key in zip(messages, keys[1:], strict=True):
+        parts += [message.content, separators[key]]
+    offsets = list(itertools.accumulate(map(len, parts)))
+    return "".join(parts), list(map(range, offsets[::2], offsets[1::2]))
+
+
+def _convert_prompt_record(record: Mapping[str, Any]) -> list[Any] | None:
+    prompts = [record[key] for key in _PROMPT_KEYS if key in record]
+    if not prompts or (reply := get_first_value(record, *_REPLY_KEYS)) is None:
+        return None
+    if isinstance(prompts[0], list) and isinstance(reply, list):
+        return prompts[0] + reply
+    prompt = "\n\n".join(filter(None, map(parse_content, prompts)))
+    return [{"role": "user", "content": prompt}, {"role": "assistant", "content": reply}]
+
+
+def _parse_message(item: Any) -> Message:
+    fields = normalize_record(item)
+    if get_first_value(fields, "tool_calls", "function_call"):
+        raise UnusableError("uses tools, which are not supported")
+    if not (role := _ROLES.get(str(get_first_value(fields, "role", "from")).strip().lower())):
+        raise UnusableError("has a role other than system, user and assistant")
+    is_target = role == "assistant" and fields.get("weight") not in ("0", "0.0", False)
+    return Message(role, parse_content(get_first_value(fields, "content", "value")), is_target)

@@ -1,0 +1,96 @@
+"""Reads conversations and plain text. Importing this module does not import torch."""
+
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from mirelay.tasks.chat.conversations import (
+    Message,
+    format_conversation,
+    parse_content,
+    parse_conversation,
+)
+from mirelay.tasks.photos.decoding import SkipReason
+from mirelay.tasks.pretrained.extras import require_extras
+from mirelay.tasks.sequences.examples import (
+    Example,
+    ExampleReader,
+    UnusableError,
+    has_json_records,
+    iterate_json_records,
+    normalize_record,
+    read_text,
+)
+from mirelay.tasks.sequences.options import CHAT_SUFFIXES, ChatOptions
+
+_TEXT_EXAMPLE_LENGTH = 128  # The 100 examples of a turn then need about 10,000 words.
+_MAX_KEPT_CONVERSATION_COUNT = 64
+
+
+class ChatReader(ExampleReader):
+    suffixes = CHAT_SUFFIXES
+
+    def __init__(self, options: ChatOptions) -> None:
+        require_extras(["transformers"])
+        super().__init__(options.processor_file)
+        self._options = options
+        self.first_conversations: list[list[Message]] = []
+
+    def _read_files(self, paths: list[Path]) -> None:
+        for path in paths:
+            with self._skip_if_unusable(path):
+                if not has_json_records(path, text := read_text(path)):
+                    self._add_text(text.strip())
+                    continue
+                for line_number, record in iterate_json_records(text):
+                    with self._skip_if_unusable(path, line_number):
+                        self._add_record(normalize_record(record))
+
+    def _add_record(self, record: Mapping[str, Any]) -> None:
+        if (messages := parse_conversation(record)) is not None:
+            self._add_conversation(messages)
+        elif "text" in record:
+            self._add_text(parse_content(record["text"]))
+        else:
+            raise UnusableError(
+                "has neither messages, conversations, prompt and completion, instruction and "
+                "output, nor text"
+            )
+
+    def _add_conversation(self, messages: Sequence[Message]) -> None:
+        self._check_text("\n".join(message.content for message in messages))
+        text, spans = format_conversation(messages, self._options.separators)
+        # Tokenization depends on context, so the whole text is encoded at once.
+        encoding = self._tokenizer.encode(text, add_special_tokens=False)
+        max_length = self._options.max_length
+        starts, stops = np.array(encoding.offsets).reshape(-1, 2).T.copy()
+        is_target = np.zeros(len(starts), np.bool_)
+        next_starts = [span.start for span in spans[1:]] + [len(text)]
+        for message, span, next_start in zip(messages, spans, next_starts, strict=True):
+            if message.is_target:
+                end_token = self._special_token_pattern.search(text, span.stop, next_start)
+                stop = starts.searchsorted(end_token.end() if end_token else span.stop)
+                is_target[max(1, int(stops.searchsorted(span.start, "right"))) : stop] = True
+        if not is_target[:max_length].any():
+            raise UnusableError(f"has no reply in its first {max_length} tokens")
+        length = np.flatnonzero(is_target[:max_length])[-1] + 1
+        tokens = np.array(encoding.ids[:length], np.int32)
+        if not self._add_example(Example(tokens, is_target[:length].copy())):
+            raise UnusableError("a copy of another conversation")
+        if len(self.first_conversations) < _MAX_KEPT_CONVERSATION_COUNT:
+            self.first_conversations.append(list(messages))
+        if is_target[length:].any():
+            raise UnusableError(f"only the part after the first {max_length} tokens")
+
+    def _add_text(self, text: str) -> None:
+        if not text:
+            raise UnusableError(SkipReason.EMPTY)
+        self._check_text(text)
+        tokens = np.array(self._tokenizer.encode(text).ids, np.int32)
+        length = min(_TEXT_EXAMPLE_LENGTH, self._options.max_length)
+        # Neighbors share one token, because the first token of an example is not a target.
+        parts = [tokens[start : start + length] for start in range(0, len(tokens) - 1, length - 1)]
+        if not sum(self._add_example(Example(part, np.arange(len(part)) > 0)) for part in parts):
+            raise UnusableError("a copy of other text" if parts else "has only one token")

@@ -1,0 +1,1 @@
+"""What `chat` and `speech` share: both predict tokens with a transformers model."""

@@ -1,0 +1,56 @@
+"""A dataset of tokenized examples, and its pack, which is one safetensors file."""
+
+from collections.abc import Iterable
+from pathlib import Path
+
+import numpy as np
+import safetensors.numpy
+import torch
+from blake3 import blake3
+from torch.nn.utils.rnn import pad_sequence
+
+from mirelay.tasks.packs import read_pack_tensors
+from mirelay.tasks.sequences.examples import Example
+from mirelay.tasks.task import Batch, ExampleIds, Indices
+
+_PACK_METADATA = {"mirelay_sequences_format_version": "1"}
+
+
+class SequenceDataset:
+    """Examples in the order of their hashes, so that no path or line order affects it."""
+
+    def __init__(self, examples: Iterable[Example]) -> None:
+        examples_by_hash = {example.compute_hash(): example for example in examples}
+        hashes = sorted(examples_by_hash)
+        self._examples = [examples_by_hash[digest] for digest in hashes]
+        self._fingerprint = blake3(b"".join(hashes)).hexdigest()
+        self._ids = np.frombuffer(b"".join(digest[:8] for digest in hashes), "<u8")
+
+    def __len__(self) -> int:
+        return len(self._examples)
+
+    def load_batch(self, indices: Indices) -> Batch:
+        """Return `ids`, and each field of `Example` with zeros after its end."""
+        fields = zip(*(self._examples[index] for index in indices), strict=True)
+        batch = {
+            name: pad_sequence(list(map(torch.from_numpy, arrays)), batch_first=True)
+            for name, arrays in zip(Example._fields, fields, strict=True)
+        }
+        return batch | {"ids": torch.from_numpy(self._ids[indices].view(np.int64))}
+
+    def compute_fingerprint(self) -> str:
+        return self._fingerprint
+
+    def get_example_ids(self) -> ExampleIds:
+        return self._ids
+
+    def write_pack(self, path: Path) -> None:
+        fields = map(np.concatenate, zip(*self._examples, strict=True))
+        tensors = dict(zip(Example._fields, fields, strict=True))
+        lengths = np.array([list(map(len, example)) for example in self._examples], np.int64)
+        safetensors.numpy.save_file(tensors | {"lengths": lengths}, path, _PACK_METADATA)
+
+
+def read_pack(path: Path, kind: str) -> SequenceDataset:
+    lengths, *fields = read_pack_tensors(path, kind, _PACK_METADATA, "lengths", *Example._fields)
+    return SequenceDataset(map(Example, *map(np.split, fields, lengths.cumsum(axis=0)[:-1].T)))

@@ -1,0 +1,158 @@
+"""Reads users' files to tokenized examples. Importing this module does not import torch."""
+
+import json
+import os
+import re
+from abc import ABC, abstractmethod
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+from blake3 import blake3
+from numpy.typing import NDArray
+
+from mirelay.tasks.photos.decoding import SkipReason
+from mirelay.tasks.photos.scanning import SkippedPath, scan_directory
+from mirelay.tasks.sequences.options import RECORD_SUFFIXES
+from mirelay.tasks.sequences.processor import load_tokenizer
+from mirelay.tasks.task import TaskError
+from mirelay.tasks.text.files import MAX_TEXT_BYTES
+from mirelay.tasks.text.secrets import has_secret
+
+_MAX_DATASET_BYTES = 1 << 30  # 9 hours of audio.
+
+
+class Example(NamedTuple):
+    tokens: NDArray[np.int32]
+    is_target: NDArray[np.bool_]
+    """For each token, whether the loss covers it. That is true of the last, and never the first."""
+    samples: NDArray[np.int16] = np.zeros(0, np.int16)
+
+    def compute_hash(self) -> bytes:
+        return blake3(b"".join(blake3(array.tobytes()).digest() for array in self)).digest()
+
+
+class UnusableError(Exception):
+    """A file or record gives no example. The message is the reason, and quotes no content."""
+
+
+class ExampleReader(ABC):
+    """Reads one dataset."""
+
+    suffixes: tuple[str, ...]
+
+    def __init__(self, processor_file: str) -> None:
+        self.examples: dict[bytes, Example] = {}
+        self.skipped_items: list[SkippedPath] = []
+        self._byte_count, self._root = 0, Path()
+        self._tokenizer = load_tokenizer(processor_file)
+        self._special_token_pattern = compile_special_tokens(self._tokenizer)
+
+    def read_path(self, path: Path) -> None:
+        if not path.exists():
+            raise TaskError(f"{path} does not exist")
+        self._root, paths = path.parent, [path]
+        if path.is_dir():
+            scan = scan_directory(path, ())
+            self.skipped_items += scan.skipped_paths
+            self._root, paths = path, []
+            for file_path in (path / os.fsdecode(file.path) for file in scan.files):
+                if file_path.suffix.lower() in self.suffixes:
+                    paths.append(file_path)
+                else:
+                    self._skip_item(file_path, f"not one of {', '.join(self.suffixes)}")
+        self._read_files(paths)
+
+    @abstractmethod
+    def _read_files(self, paths: list[Path]) -> None: ...
+
+    def _skip_item(self, path: Path, reason: str, line_number: int = 0) -> None:
+        location = f"{path.relative_to(self._root)}" + (f":{line_number}" if line_number else "")
+        self.skipped_items.append(SkippedPath(os.fsencode(location), reason))
+
+    @contextmanager
+    def _skip_if_unusable(self, path: Path, line_number: int = 0) -> Iterator[None]:
+        try:
+            yield
+        except UnusableError as error:
+            self._skip_item(path, str(error), line_number)
+        except UnicodeError:
+            self._skip_item(path, "not valid UTF-8; save it with that encoding", line_number)
+        except OSError:
+            self._skip_item(path, SkipReason.UNREADABLE, line_number)
+
+    def _check_text(self, text: str) -> None:
+        text.encode()  # JSON can contain half of a surrogate pair.
+        if has_secret(text):
+            raise UnusableError(SkipReason.SECRET)
+        if self._special_token_pattern.search(text):
+            raise UnusableError("contains one of the tokenizer's special tokens")
+
+    def _add_example(self, example: Example) -> bool:
+        """Return False for a copy of an earlier example."""
+        if self.examples.setdefault(example.compute_hash(), example) is not example:
+            return False
+        self._byte_count += sum(array.nbytes for array in example)
+        if self._byte_count > _MAX_DATASET_BYTES:
+            raise TaskError(
+                f"the examples in {self._root} exceed {_MAX_DATASET_BYTES >> 20} MiB; "
+                "select a subdirectory"
+            )
+        return True
+
+
+def compile_special_tokens(tokenizer: Any) -> re.Pattern[str]:
+    tokens = tokenizer.get_added_tokens_decoder().values()
+    return re.compile(
+        "|".join(re.escape(item.content) for item in tokens if item.special) or "(?!)"
+    )
+
+
+def read_text(path: Path) -> str:
+    if path.stat().st_size > MAX_TEXT_BYTES:
+        raise UnusableError(f"over {MAX_TEXT_BYTES >> 20} MiB")
+    if "\0" in (text := path.read_text("utf-8-sig")):  # As in UTF-16 without a byte order mark.
+        raise UnicodeError
+    if not text.strip():
+        raise UnusableError(SkipReason.EMPTY)
+    return text
+
+
+def has_json_records(path: Path, text: str) -> bool:
+    return path.suffix.lower() in RECORD_SUFFIXES or bool(re.match(r'\s*(\[\s*)?\{\s*"', text))
+
+
+def iterate_json_records(text: str) -> Iterator[tuple[int, Any]]:
+    """Yield each value with its line number, or its position in an array. Invalid JSON is None."""
+    if (document := _parse_json(text)) is not None:
+        yield from enumerate(document if isinstance(document, list) else [document], 1)
+        return
+    for line_number, line in enumerate(text.split("\n"), 1):
+        if line := line.lstrip("\ufeff").strip():  # Concatenated files have several such marks.
+            yield line_number, _parse_json(line)
+
+
+def normalize_record(record: Any) -> dict[str, Any]:
+    """Ignore the case and outer spaces of keys, and the nulls that tables export."""
+    if not isinstance(record, Mapping):
+        raise UnusableError("not a valid JSON object")
+    return {key.strip().lower(): value for key, value in record.items() if value is not None}
+
+
+def get_first_value(record: Mapping[str, Any], *keys: str) -> Any:
+    return next((record[key] for key in keys if key in record), None)
+
+
+def _parse_json(text: str) -> Any:
+    with suppress(ValueError, RecursionError):
+        return json.loads(text, strict=False, parse_int=str, parse_float=str)
+    return None
+
+
+def is_pack(path: Path) -> bool:
+    if not path.is_file():
+        return False
+    with path.open("rb") as file:
+        return file.read(32)[8:].startswith(b'{"__metadata__"')

@@ -1,0 +1,50 @@
+"""A model's tokenizer and generation settings, as one JSON file that the network serves."""
+
+import tempfile
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from mirelay.tasks.pretrained.errors import report_library_errors
+from mirelay.tasks.pretrained.extras import import_extra
+
+# The network chooses the file's content, so an export writes only these names.
+_FILE_NAMES = (
+    "tokenizer.json",
+    "tokenizer_config.json",
+    "chat_template.jinja",
+    "generation_config.json",
+    "processor_config.json",
+    "normalizer.json",
+)
+
+
+def write_processor(path: Path, *components: Any) -> None:
+    """Store the files that `save_pretrained` of each component writes."""
+    with tempfile.TemporaryDirectory() as directory:
+        for component in components:
+            component.save_pretrained(directory)
+        paths = [Path(directory, name) for name in _FILE_NAMES]
+        files = {item.name: item.read_text("utf-8") for item in paths if item.exists()}
+    path.write_bytes(msgspec.json.encode(files))
+
+
+def extract_processor(path: str, directory: Path) -> None:
+    for name, text in _read_files(path).items():
+        if name in _FILE_NAMES:
+            (directory / name).write_bytes(text.encode())
+
+
+def load_tokenizer(path: str) -> Any:
+    """Return a `tokenizers.Tokenizer`, whose format can name neither a class nor a file."""
+    with report_library_errors("Cannot load the network's tokenizer"):
+        text = _read_files(path)["tokenizer.json"]
+        tokenizer = import_extra("tokenizers").Tokenizer.from_str(text)
+    tokenizer.no_truncation()
+    tokenizer.no_padding()
+    return tokenizer
+
+
+def _read_files(path: str) -> dict[str, str]:
+    return msgspec.json.decode(Path(path).read_bytes(), type=dict[str, str])

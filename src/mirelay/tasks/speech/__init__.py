@@ -1,0 +1,1 @@
+"""`speech`: Whisper learns to transcribe recordings (journal/chat-and-speech.md)."""

@@ -1,0 +1,40 @@
+"""Decodes a recording with FFmpeg, through PyAV."""
+
+import itertools
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from mirelay.tasks.pretrained.extras import import_extra
+from mirelay.tasks.sequences.examples import UnusableError
+
+SAMPLE_RATE = 16_000
+SAMPLE_SCALE = 1 << 15
+MAX_SECONDS = 30
+
+# Other formats, such as playlists, can make FFmpeg open further files or URLs.
+_OPTIONS = {"format_whitelist": "wav,flac,mp3,mov,aac,ogg,matroska,aiff"}
+
+
+def decode_audio(path: Path) -> NDArray[np.int16]:
+    """Return the mean of the channels at `SAMPLE_RATE`. The content determines the format."""
+    av = import_extra("av")
+    resampler = av.AudioResampler("fltp", rate=SAMPLE_RATE)
+    chunks, sample_count = [], 0
+    try:
+        with path.open("rb") as file, av.open(file, "r", options=_OPTIONS) as container:
+            if not container.streams.audio:
+                raise UnusableError("has no audio")
+            for frame in itertools.chain(container.decode(audio=0), [None]):  # None flushes.
+                for resampled in resampler.resample(frame):
+                    chunks.append(resampled.to_ndarray().mean(axis=0))
+                    sample_count += resampled.samples
+                if sample_count > MAX_SECONDS * SAMPLE_RATE:
+                    raise UnusableError(f"longer than {MAX_SECONDS} s")
+    except (av.FFmpegError, ValueError) as error:
+        raise UnusableError("damaged, or not a supported audio format") from error
+    if not any(chunk.any() for chunk in chunks):
+        raise UnusableError("has no audio")
+    samples = np.nan_to_num(np.concatenate(chunks)).clip(-1, 1 - 1 / SAMPLE_SCALE)
+    return np.asarray(np.rint(samples * SAMPLE_SCALE), np.int16)

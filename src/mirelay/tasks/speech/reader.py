@@ -1,0 +1,95 @@
+"""Pairs recordings with their transcripts. Importing this module does not import torch."""
+
+import os
+import unicodedata
+from collections import defaultdict
+from pathlib import Path
+
+import numpy as np
+
+from mirelay.tasks.pretrained.extras import require_extras
+from mirelay.tasks.sequences.examples import Example, ExampleReader, UnusableError, read_text
+from mirelay.tasks.sequences.options import AUDIO_SUFFIXES, SEQUENCE_SUFFIXES, SpeechOptions
+from mirelay.tasks.speech.audio import decode_audio
+from mirelay.tasks.speech.tables import iterate_table_rows, parse_row
+from mirelay.tasks.task import TaskError
+
+_AUDIO_DIRECTORY_NAMES = ("", "clips", "wavs")  # As in Common Voice and LJSpeech.
+
+
+class SpeechReader(ExampleReader):
+    suffixes = SEQUENCE_SUFFIXES["speech"]
+
+    def __init__(self, options: SpeechOptions) -> None:
+        require_extras(["transformers", "av", "rapidfuzz"])
+        super().__init__(options.processor_file)
+        self._options = options
+        self._transcripts: dict[Path, set[str]] = {}
+        self._recordings_by_key = defaultdict[str, list[Path]](list)
+
+    def read_path(self, path: Path) -> None:
+        if path.is_file():
+            raise TaskError(f"{path} is a file; expected a directory of recordings and transcripts")
+        super().read_path(path.absolute())
+
+    def _read_files(self, paths: list[Path]) -> None:
+        """A row can name only one of `paths`, so it reaches no excluded or outside file."""
+        self._transcripts = {path: set() for path in paths if path.suffix.lower() in AUDIO_SUFFIXES}
+        for path in self._transcripts:
+            for alias in (path, path.with_suffix("")):
+                self._recordings_by_key[_normalize_path(alias)].append(path)
+        for path in paths:
+            if path not in self._transcripts:
+                with self._skip_if_unusable(path):
+                    self._read_transcripts(path)
+        for path, texts in self._transcripts.items():
+            with self._skip_if_unusable(path):
+                if len(texts) != 1:
+                    raise UnusableError(
+                        f"has {'several transcripts' if texts else 'no transcript'}"
+                    )
+                self._add_recording(path, *texts)
+
+    def _read_transcripts(self, path: Path) -> None:
+        if path.name.lower() == "invalidated.tsv":
+            raise UnusableError("lists the recordings that Common Voice has rejected")
+        recordings = self._recordings_by_key.get(_normalize_path(path.with_suffix("")))
+        if recordings and path.suffix.lower() == ".txt":
+            for recording in recordings:
+                self._add_transcript(recording, read_text(path))
+            return
+        for line_number, row in iterate_table_rows(path):
+            with self._skip_if_unusable(path, line_number):
+                name, text = parse_row(row)
+                self._add_transcript(self._find_recording(path.parent, name), text)
+
+    def _find_recording(self, directory: Path, name: str) -> Path:
+        for directory_name in _AUDIO_DIRECTORY_NAMES:
+            if (path := directory / directory_name / name.replace("\\", "/")) in self._transcripts:
+                return path
+            if matches := self._recordings_by_key.get(_normalize_path(path)):
+                if len(matches) > 1:
+                    raise UnusableError("its file name matches several recordings")
+                return matches[0]
+        raise UnusableError("its recording is missing, skipped, or outside the directory")
+
+    def _add_transcript(self, recording: Path, text: str) -> None:
+        if not (words := unicodedata.normalize("NFC", text).split()):
+            raise UnusableError("its transcript is empty")
+        self._transcripts[recording].add(" ".join(words))
+
+    def _add_recording(self, path: Path, text: str) -> None:
+        self._check_text(text)
+        options = self._options
+        # Whisper was trained with a space before the first word.
+        text_ids = self._tokenizer.encode(f" {text}", add_special_tokens=False).ids
+        tokens = np.array([*options.prompt_token_ids, *text_ids, options.end_token_id], np.int32)
+        if len(tokens) > options.max_length:
+            raise UnusableError(f"its transcript exceeds the model's {options.max_length} tokens")
+        is_target = np.arange(len(tokens)) >= len(options.prompt_token_ids)
+        if not self._add_example(Example(tokens, is_target, decode_audio(path))):
+            raise UnusableError("a copy of another recording")
+
+
+def _normalize_path(path: Path) -> str:
+    return unicodedata.normalize("NFC", os.path.normpath(path)).casefold()

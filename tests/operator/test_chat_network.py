@@ -1,0 +1,65 @@
+"""A language model, from its directory through a paid turn to an export."""
+
+import asyncio
+import contextlib
+import shutil
+
+from msgspec.structs import replace
+
+from mirelay.cli.indexing import index_with_progress
+from mirelay.operator.staged_inputs import stage_inputs
+from mirelay.protocol.tokens import encode_invite
+from tests.contributor.network import run_network
+from tests.contributor.scripted import ScriptedOptions
+from tests.support.commands import run_mirelay_json
+from tests.tasks.backbone_models import import_library
+from tests.tasks.sequence_models import (
+    TEMPLATE,
+    create_conversation,
+    save_chat_model,
+    write_records,
+)
+
+
+def write_numbers(path, numbers):
+    return write_records(path, *(create_conversation(str(item), f"{item:o}") for item in numbers))
+
+
+async def test_tokenizer_reaches_contributor_validator_and_export(tmp_path, monkeypatch, capsys):
+    # Signal handlers require the main thread, which runs the network.
+    monkeypatch.setattr("mirelay.cli.model.run_command", asyncio.run)
+    (data_path := tmp_path / "conversations").mkdir()
+    write_numbers(data_path / "good.jsonl", range(2, 4096, 16))
+    write_records(data_path / "bad.jsonl", create_conversation("Hi"))
+
+    def use_chat(specification):
+        specification = replace(
+            specification,
+            task="chat",
+            task_options={},
+            checkpoint=save_chat_model(tmp_path / "model"),
+            training_data=write_numbers(tmp_path / "training.jsonl", range(0, 4096, 4)),
+            secret_data=write_numbers(tmp_path / "secret.jsonl", range(1, 4096, 4)),
+            step_count=6,
+        )
+        staged = stack.enter_context(stage_inputs(specification))
+        shutil.rmtree(specification.checkpoint)
+        index_with_progress("chat", staged.task_options, data_path)
+        assert "(has no reply of the assistant):\n  bad.jsonl:1" in capsys.readouterr().err
+        return staged
+
+    with contextlib.ExitStack() as stack:
+        async with run_network(tmp_path, adapt_specification=use_chat) as network:
+            stack.close()
+            assert "processor_file" not in (await network.client.get_genesis()).task.options_json
+            options = ScriptedOptions(data_path=data_path)
+            await network.contribute(await network.create_account(), options)
+            turn = await network.wait_for_turn(1)
+            assert (turn.version, turn.settlement.outcome) == (1, "paid"), turn.settlement
+            await asyncio.to_thread(
+                run_mirelay_json,
+                *("model", "export", "--invite", encode_invite(network.operator.invite)),
+                *("-o", tmp_path / "weights", "--model-directory", tmp_path / "export"),
+            )
+    generator = import_library("transformers").pipeline("text-generation", str(tmp_path / "export"))
+    assert generator.tokenizer.chat_template == TEMPLATE
