@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING
 import numpy as np
 
 from mirelay.client.network_client import NetworkClient
+from mirelay.client.task_files import fetch_task
 from mirelay.contributor.data_retries import retry_data_load
 from mirelay.contributor.data_stamps import read_data_stamps
 from mirelay.contributor.examples import UsedExamples
@@ -71,7 +72,8 @@ class Worker:
 
     async def load_trainer(self) -> None:
         """Also select the unused examples, or raise `InsufficientDataError`."""
-        task, timeout_s = (await self.client.get_genesis()).task, self.data_retry_timeout_s
+        task = await fetch_task(self.client, self.device.directory.path)
+        timeout_s = self.data_retry_timeout_s
 
         async def read_stamps() -> frozenset[int]:
             with contextlib.suppress(TaskError, OSError):
