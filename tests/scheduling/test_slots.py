@@ -90,6 +90,31 @@ def test_member_that_is_two_versions_behind_is_not_ready():
     assert pipeline.format_slots() == "nnns"
 
 
+def test_member_that_waited_beyond_the_timeout_gets_time_to_catch_up():
+    pipeline = Pipeline(3, gate_timeout_ms=20_000)
+    first, second, waiting = pipeline.turns
+    pipeline.submit_turn(first)
+    pipeline.set_ready(1)
+    pipeline.set_ready(2, weights_hash=pipeline.state.head.weights_hash)
+    pipeline.advance_time(10_000)
+    pipeline.report_gate(first, commands.GateDecision.ACCEPT)
+    pipeline.accept_turn(second)
+    pipeline.advance_time(9000)
+    assert pipeline.get_outcome(waiting) is None
+    pipeline.advance_time(200)
+    assert pipeline.get_outcome(waiting) == ("abandoned", 0)
+
+
+def test_member_that_is_ready_only_between_slots_extends_its_timeout_once():
+    pipeline = Pipeline(2, gate_timeout_ms=20_000)
+    pipeline.submit_turn(pipeline.turns[0])
+    for _ in range(2):
+        pipeline.set_ready(1)
+        pipeline.set_ready(1, progress=0.5)
+        pipeline.advance_time(5000)
+    assert pipeline.get_outcome(pipeline.turns[1]) == ("abandoned", 0)
+
+
 def test_staller_delays_one_version_and_leaves_after_three():
     pipeline = Pipeline(4)
     pipeline.set_ready(*range(4))

@@ -25,8 +25,10 @@ _MAX_SPACING_DIVISOR = 8  # Each recent failure halves the time between the star
 
 @dataclass(slots=True)
 class _Member:
-    timeout_start_ms: int  # When this leader first saw the turn, or when it missed its slot.
+    # When this leader first saw the turn, when it first fell behind, or when it missed its slot.
+    timeout_start_ms: int
     is_ready: bool = False
+    has_fallen_behind: bool = False
     missed_version: int | None = None  # The head on which it first missed a slot.
 
     @property
@@ -122,7 +124,9 @@ class SlotTable:
         return commands
 
     def _update_member(self, turn: Turn, member: _Member) -> None:
-        member.is_ready = self._is_ready(turn)
+        was_queued, member.is_ready = member.is_queued, self._is_ready(turn)
+        if was_queued and not member.is_ready and not member.has_fallen_behind:
+            member.has_fallen_behind, member.timeout_start_ms = True, self._clock.time_ms
         elapsed_ms = self._slot_time_ms - self.get_start_ms(turn.turn_id)
         if member.missed_version is None and elapsed_ms >= self._state.parameters.slot_ms:
             member.missed_version, member.timeout_start_ms = self._head_version, self._clock.time_ms
