@@ -14,3 +14,12 @@ def test_overview_has_the_pending_and_only_the_newest_accepted_turns():
     overview = create_ledger_overview(driver.state, LineageIndex())
     assert [turn.turn_id for turn in overview.status.open_turns] == list(range(93, 102))
     assert overview.omitted_turn_count == 92
+
+
+def test_overview_has_only_the_newest_deferred_turns():
+    driver = LedgerDriver.create_funded()
+    key = driver.add_account(balance=100_000)
+    for _ in range(30):
+        driver.withdraw_turn(key)
+    overview = create_ledger_overview(driver.state, LineageIndex())
+    assert [turn.turn_id for turn in overview.status.open_turns] == list(range(23, 31))

@@ -17,6 +17,7 @@ _RECENT_TURN_COUNT = 16
 _SEARCHED_TURN_COUNT = 200
 _REJECTED_TURN_COUNT = 4
 _ACCEPTED_TURN_COUNT = 8  # Of the open ones. A long challenge window can hold thousands.
+_DEFERRED_TURN_COUNT = 8
 _MIN_GATE_TIMEOUT_COUNT = 3
 
 
@@ -98,7 +99,9 @@ def create_ledger_overview(state: LedgerState, lineage: LineageIndex) -> LedgerO
     status = create_network_status(state)
     accepted = sorted((turn.version, turn.turn_id) for turn in status.open_turns if turn.version)
     omitted_ids = {turn_id for _, turn_id in accepted[:-_ACCEPTED_TURN_COUNT]}
-    open_turns = tuple(turn for turn in status.open_turns if turn.turn_id not in omitted_ids)
+    deferred_ids = [turn.turn_id for turn in status.open_turns if turn.deferral is not None]
+    excluded_ids = omitted_ids.union(deferred_ids[:-_DEFERRED_TURN_COUNT])
+    open_turns = tuple(turn for turn in status.open_turns if turn.turn_id not in excluded_ids)
     return LedgerOverview(
         status=replace(status, open_turns=open_turns),
         recent_turns=tuple(turns[:_RECENT_TURN_COUNT]),

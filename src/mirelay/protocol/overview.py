@@ -7,7 +7,7 @@ from mirelay.protocol.types import Message
 
 
 class LedgerOverview(Message, frozen=True):
-    status: NetworkStatus  # Of the accepted turns, its `open_turns` has only the newest.
+    status: NetworkStatus  # Its `open_turns` has only the newest accepted and deferred turns.
     recent_turns: tuple[Turn, ...]  # Newest first.
     rejected_turns: tuple[Turn, ...]  # Recent rejected and overturned turns, newest first.
     evaluations: tuple[Evaluation, ...]  # Of the lineage, oldest first.
