@@ -19,6 +19,7 @@ from mirelay.replica.entry_reader import EntryReader, read_genesis_entry
 from tests.releases.test_stored_data import (
     extract_archive,
     list_entry_hashes,
+    load_entries,
     load_lines,
     start_stored_network,
 )
@@ -84,7 +85,8 @@ async def test_open_turns_and_owed_fees_are_paid_and_an_emptied_replica_catches_
     assert list_entry_hashes(export_path)[: len(stored_hashes)] == stored_hashes
     summary = verify_ledger(load_lines(export_path))
     assert (summary.network_id, summary.version) == (invite.network_id, 3)
-    assert summary.retired_entry_count == 0
+    rules_versions = [entry.rules_version for entry in load_entries(export_path)]
+    assert summary.retired_entry_count == rules_versions.count(2)  # Format 1 is decided again.
 
 
 def test_replay_of_format_1_resumes_after_a_crash_at_any_index(directory):

@@ -141,6 +141,7 @@ async def test_time_and_requests_stop_until_a_majority_is_upgraded(
 async def check_upgraded_state(client, expected):
     stored, turn_ids = expected["responses"], expected["turn_ids"]
     status, stored_status = await wait_for_upgrade(client), stored["/v1/status"]
+    assert status.parameters.min_client_version == 3  # Old clients' `join` and `check` read it.
     assert status.open_challenge_count == stored_status["open_challenge_count"] == 2
     assert status.books.forfeited_pool == stored_status["books"]["forfeited_pool"]
     closures = {"training": ("voided", "rules_upgraded"), "refused": ("abandoned", "refused")}

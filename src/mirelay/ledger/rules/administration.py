@@ -9,7 +9,13 @@ from mirelay.ledger.state import LedgerState
 from mirelay.protocol import commands, events, rules_versions
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.events import Event
-from mirelay.protocol.network import CALIBRATED_PARAMETERS, MIN_DEFAULT_SLOT_MS, Member, Role
+from mirelay.protocol.network import (
+    CALIBRATED_PARAMETERS,
+    MIN_CLIENT_VERSION,
+    MIN_DEFAULT_SLOT_MS,
+    Member,
+    Role,
+)
 from mirelay.protocol.reasons import Reason, quote_text
 from mirelay.protocol.records import NETWORK_CLOSED_REASON_CODE, Outcome, Turn, TurnState
 
@@ -40,7 +46,8 @@ def upgrade_rules(state: LedgerState, command: commands.UpgradeRules) -> list[Ev
             f"{command.rules_version}.",
         )
     slot_ms = max(state.parameters.interval_ms, MIN_DEFAULT_SLOT_MS)
-    parameters = replace(state.parameters, slot_ms=slot_ms)
+    # Old clients read `min_client_version` before any response that they can no longer decode.
+    parameters = replace(state.parameters, slot_ms=slot_ms, min_client_version=MIN_CLIENT_VERSION)
     result: list[Event] = [
         events.RulesActivated(command.rules_version),
         events.ParametersChanged(state.parameters_revision + 1, parameters, ""),
