@@ -7,7 +7,7 @@ the operator directory, because a restore can roll back both (journal/payout-exp
 
 import itertools
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import msgspec
@@ -25,6 +25,8 @@ class PayoutExport(msgspec.Struct, frozen=True):
     number: int
     payments: list[Payment]
     overpaid_amounts: dict[str, int]  # By account: its charges in excess of its withdrawals.
+    # By account: credits of recorded batches that count as paid, but are in no paid file.
+    unlisted_amounts: dict[str, int] = {}
 
 
 class WithdrawalTotals:
@@ -39,7 +41,7 @@ class WithdrawalTotals:
         # Releases up to 0.3.0 recorded their batches in the ledger.
         self.recorded_batch_count = 0
         self.recorded_withdrawal_count = 0
-        self.withdrawals: list[tuple[str, int]] = []  # Account id and amount.
+        self.withdrawals: list[tuple[str, str, int]] = []  # Account id, reference and amount.
         self._unused_vouchers: dict[str, Counter[str]] = defaultdict(Counter)
 
     def add_entry(self, entry: LedgerEntry) -> None:
@@ -51,8 +53,9 @@ class WithdrawalTotals:
                         self._unused_vouchers[account_id][serial] = funding.amount
                 case events.CreditsWithdrawn(account_id, amount, text), _:
                     reference = self._reader.open_reference(account_id, text)
-                    self.withdrawals.append((account_id, amount))
-                    self.by_reference[account_id][reference] += amount
+                    self.withdrawals.append((account_id, reference, amount))
+                    references = self.by_reference[account_id]
+                    references[reference] = references.pop(reference, 0) + amount
                     vouchers = take_credits(self._unused_vouchers[account_id], amount)
                     self.by_voucher[account_id].update(vouchers)
                 case events.PayoutsRecorded(batch), _:
@@ -88,12 +91,10 @@ def compute_batch(
     network_id: str, number: int, totals: WithdrawalTotals, paid_payments: Sequence[Payment]
 ) -> PayoutExport:
     _require_next_number(number, totals, paid_payments)
-    charges = _compute_charges(totals, paid_payments)
+    unlisted_amounts = _compute_unlisted_amounts(totals, paid_payments)
+    charges = _compute_charges(totals, paid_payments) + unlisted_amounts
     paid_ids = {payment.payment_id for payment in paid_payments}
-    paid_by_reference: dict[str, Counter[str]] = defaultdict(Counter)
-    for payment in paid_payments:
-        paid_by_reference[payment.account_id][payment.payout_reference] += payment.amount
-
+    paid_by_reference = _sum_by_reference(network_id, totals, paid_payments)
     withdrawn = Counter({key: amounts.total() for key, amounts in totals.by_reference.items()})
     paid_by_voucher: Counter[str] = Counter()
     for payment in paid_payments:
@@ -106,10 +107,11 @@ def compute_batch(
         # More is due if a payment to one of the references is now charged to another account.
         shares += take_credits(_subtract_paid(references, shares), due_amount - shares.total())
         for reference, amount in shares.items():
-            payment_id = _create_payment_id(network_id, account_id, reference, paid_ids)
+            payment_ids = _iterate_payment_ids(network_id, account_id, reference)
+            payment_id = next(item for item in payment_ids if item not in paid_ids)
             funding = dict(take_credits(vouchers, amount))
             payments.append(Payment(number, payment_id, account_id, amount, reference, funding))
-    return PayoutExport(number, payments, dict(charges - withdrawn))
+    return PayoutExport(number, payments, dict(charges - withdrawn), dict(unlisted_amounts))
 
 
 def _require_next_number(
@@ -140,16 +142,42 @@ def _require_next_number(
 def _compute_charges(totals: WithdrawalTotals, paid_payments: Sequence[Payment]) -> Counter[str]:
     """Charge each paid credit to exactly one account."""
     charges: Counter[str] = Counter()
-    unlisted_amounts: Counter[str] = Counter()  # A recorded batch counts as paid in full.
-    for account_id, amount in totals.withdrawals[: totals.recorded_withdrawal_count]:
-        unlisted_amounts[account_id] += amount
     for payment in paid_payments:
         charges[payment.account_id] += payment.amount - sum(payment.vouchers.values())
         for serial, amount in payment.vouchers.items():
             charges[totals.redeemer_ids.get(serial, payment.account_id)] += amount
+    return charges
+
+
+def _compute_unlisted_amounts(
+    totals: WithdrawalTotals, paid_payments: Sequence[Payment]
+) -> Counter[str]:
+    amounts: Counter[str] = Counter()
+    for account_id, _, amount in totals.withdrawals[: totals.recorded_withdrawal_count]:
+        amounts[account_id] += amount
+    for payment in paid_payments:
         if payment.batch <= totals.recorded_batch_count:
-            unlisted_amounts[payment.account_id] -= payment.amount
-    return charges + (+unlisted_amounts)
+            amounts[payment.account_id] -= payment.amount
+    return +amounts
+
+
+def _sum_by_reference(
+    network_id: str, totals: WithdrawalTotals, paid_payments: Sequence[Payment]
+) -> dict[str, Counter[str]]:
+    """Return each account's paid amounts. `payment_id` identifies a reference that was edited."""
+    references = {payment.payment_id: payment.payout_reference for payment in paid_payments}
+    for account_id, withdrawn in totals.by_reference.items():
+        for reference in withdrawn:
+            payment_ids = _iterate_payment_ids(network_id, account_id, reference)
+            for payment_id in itertools.takewhile(references.__contains__, payment_ids):
+                references[payment_id] = reference
+    amounts: dict[str, Counter[str]] = defaultdict(Counter)
+    for account_id, reference, amount in totals.withdrawals[: totals.recorded_withdrawal_count]:
+        amounts[account_id][reference] += amount
+    for payment in paid_payments:
+        if payment.batch > totals.recorded_batch_count:
+            amounts[payment.account_id][references[payment.payment_id]] += payment.amount
+    return amounts
 
 
 def _subtract_paid(amounts: Counter[str], paid_amounts: Counter[str]) -> Counter[str]:
@@ -157,8 +185,7 @@ def _subtract_paid(amounts: Counter[str], paid_amounts: Counter[str]) -> Counter
     return +Counter({key: amounts[key] - paid_amounts[key] for key in reversed(amounts)})
 
 
-def _create_payment_id(network_id: str, account_id: str, reference: str, paid_ids: set[str]) -> str:
-    """Every export gives a payee the same id until it is paid, in any history of the ledger."""
+def _iterate_payment_ids(network_id: str, account_id: str, reference: str) -> Iterator[str]:
+    """Every export gives a payee the first unpaid one, in any history of the ledger."""
     inputs = ([network_id, account_id, reference, index] for index in itertools.count())
-    payment_ids = ("pay-" + blake3(msgspec.json.encode(item)).hexdigest(16) for item in inputs)
-    return next(item for item in payment_ids if item not in paid_ids)
+    return ("pay-" + blake3(msgspec.json.encode(item)).hexdigest(16) for item in inputs)

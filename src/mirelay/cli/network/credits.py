@@ -115,6 +115,11 @@ async def write_payouts(
         "withdrawn. They are deducted from its next withdrawals."
         for account_id, amount in export.overpaid_amounts.items()
     ]
+    lines += [
+        f"No --paid-file has {amount:,} credits that an earlier release exported for account "
+        f"{account_id}. They are never due again: if they are unpaid, pay their original rows."
+        for account_id, amount in export.unlisted_amounts.items()
+    ]
     return export, lines
 
 
