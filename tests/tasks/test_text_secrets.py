@@ -60,3 +60,19 @@ def test_secret_directory_keeps_the_hash_that_includes_a_password(tmp_path):
     assert len(task.load_dataset(source)) == 1
     for path in (source, stage_committed_secret(task, source, tmp_path, expected)):
         assert load_secret_data(task, path, expected).compute_fingerprint() == expected
+
+
+@pytest.mark.parametrize("newline", ["\n", "\r\n", "\r"])
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Password: sunflowergarden",
+        'Password: "sunflowergarden"',
+        "Mot de passe\u00a0: tournesoljardin",
+        "| Site | Password |\n|:-:|:-:|\n| shop | tulipfield |",
+        "Site | Password\n--|--\nshop | tulipfield",
+    ],
+)
+def test_password_is_found_in_any_layout(text, newline):
+    """F1136"""
+    assert has_secret(f"Notes\n\n{text}\nCall Anna\n".replace("\n", newline))

@@ -28,10 +28,11 @@ _LABELLED_CREDENTIAL = re.compile(
     rf"{_PASSWORD_LABEL}(?:"
     rf"(?:{_ASSIGNMENT}|{_VERB})(?=\S{{0,64}}[\d!@#$%&]){_VALUE}"
     # A generated password can contain any symbol.
-    r"|\**:[*\s]{1,16}(?=\S{0,64}\d)(?!\$\{|\{\{)\S{8,128}[ \t\r]*$"
+    r"|\**:[*\s]{1,16}(?=\S{0,64}\d)(?!\$\{|\{\{)\S{8,128}[ \t]*$"
     # Without a digit or a symbol, the value must end its line and not be a type or a placeholder.
-    rf"|\**:[* \t]{{1,16}}(?!\w{{0,16}}pass|str|bool|secret|optional|required)\w{{6,64}}[ \t\r]*$"
-    r"|s? {0,40}\|.{0,200}\n[ |:]{0,8}---)"  # The header of a Markdown table.
+    r"""|\** ?:[* \t]{1,16}["'`]?(?!\w{0,16}pass|str|bool|secret|optional|required)"""
+    r"""\w{6,64}["'`]?[ \t]*$"""
+    r"|s? {0,40}(?:\|.{0,200})?\n[ |:]{0,8}-[-: ]{0,200}\|)"  # The header of a Markdown table.
     rf"|(?:api[ _-]?key|access[ _-]?key|secret[ _-]?key|secret|token)(?:{_ASSIGNMENT}|{_VERB})"
     r"(?=(?:[a-z_+/-]{0,64}\d){2})[a-z\d][a-z\d_+/-]{19}",
     re.MULTILINE,
@@ -65,7 +66,7 @@ def _has_recovery_phrase(text: str) -> bool:
 
 
 def _normalize_text(text: str) -> str:
-    return unicodedata.normalize("NFKC", text).lower()
+    return "\n".join(unicodedata.normalize("NFKC", text).lower().splitlines())
 
 
 @functools.cache
