@@ -11,6 +11,7 @@ from tests.consensus.simulator import run_seed
         ("blocked_port", "commits_during_faults"),
         ("moved_replica", "returns"),
         ("memory_snapshot", "detected_rollbacks"),
+        ("suspension", "detected_rollbacks"),
     ],
 )
 def test_schedule_is_safe_and_makes_progress(schedule, statistic):

@@ -25,10 +25,12 @@ class Schedule(Simulation):
             self._propose_payloads()
             cluster.run_for(500)
         restore_snapshot()
-        # The successor of a RECOVERING process has nothing to detect.
-        if self.random.random() < 0.3 and cluster.get_node(replica_id).is_active:
+        if self.random.random() < 0.3:
             cluster.stop_replica(replica_id)
             cluster.start_replica(replica_id)
+            if not cluster.get_node(replica_id).is_active:  # It recovers without a detection.
+                cluster.rolled_back_ids.remove(replica_id)
+                cluster.damaged_ids.add(replica_id)
         cluster.set_partition(self.random.choice([lagging_ids, current_ids]) | {replica_id})
         for _ in range(3):
             self._propose_payloads()
