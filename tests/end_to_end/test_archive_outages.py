@@ -64,7 +64,7 @@ async def test_unresponsive_archive_is_not_asked_for_every_file(network, tmp_pat
     ):
         lost_keys = (await accept_loss(network, stores)).lost_keys
     assert set(lost_keys) == {*keys, mirrors.get_weights_key(network.versions[2])}
-    assert (len(paths), len(second_paths)) == (1, 1)
+    assert paths[1:] == second_paths[1:] == ["/v1/probes/0"]  # After one file.
 
 
 async def test_unreadable_copy_is_not_lost(network, tmp_path, monkeypatch):

@@ -120,7 +120,7 @@ def archive_old_versions(
             f"the only copy. Got {len(locations)} stores and {len(set(urls))} different URLs."
         )
     _require_extra()
-    from mirelay.operator.archiving import archive_versions
+    from mirelay.operator.archiving import archive_versions, describe_failed_urls
     from mirelay.operator.object_store import ObjectStore
 
     operator = Operator.load(directory)
@@ -140,6 +140,7 @@ def archive_old_versions(
     )
     if summary.lost_keys:
         text += f" {len(summary.lost_keys)} files of these versions are lost."
+        text += describe_failed_urls(summary.failed_urls)
     print_result(summary, as_json, text)
 
 

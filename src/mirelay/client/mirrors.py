@@ -3,8 +3,10 @@
 import asyncio
 import logging
 import os
+import tempfile
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from http import HTTPStatus
 from pathlib import Path
 
@@ -23,6 +25,7 @@ MIN_MIRROR_BYTES_PER_S = 1_250_000  # What following the head needs at 200M para
 _CHUNK_BYTES = 4 * 1024 * 1024
 _RETRY_DELAY_S = 300.0
 _MAX_MISS_S = 1.0
+_LAST_COPY_TIMEOUT_FACTOR = 10
 
 _logger = logging.getLogger(__name__)
 
@@ -126,6 +129,8 @@ class MirrorSet:
     """The network's mirrors in the operator's order. One that fails is skipped for a while."""
 
     def __init__(self, downlink: RateMeter) -> None:
+        self.failed_urls: set[str] = set()  # Each may have a file that `fetch_last_copy` missed.
+        self._unreachable_urls: set[str] = set()
         self._downlink = downlink
         self._retry_times: dict[str, float] = {}  # By URL.
 
@@ -141,7 +146,9 @@ class MirrorSet:
             if (start_time := time.monotonic()) < retry_time:
                 continue
             try:
-                return await self._fetch_url(f"{url}/{key}", path, size_bytes, read_verified)
+                return await self._fetch_url(
+                    f"{url}/{key}", path, size_bytes, read_verified, MIRROR_TIMEOUT_S
+                )
             except MirrorMissError as error:
                 _logger.debug("%s", error)
                 if time.monotonic() - start_time > _MAX_MISS_S:  # Each file would wait as long.
@@ -151,13 +158,50 @@ class MirrorSet:
                 self._retry_times[url] = time.monotonic() + _RETRY_DELAY_S
         return None
 
+    async def fetch_last_copy(
+        self, key: str, path: Path, size_bytes: int, read_verified: Callable[[Path], T]
+    ) -> T | None:
+        """As `fetch_file`, for a file that no replica has. It skips only unreachable servers."""
+        timeout_s = _LAST_COPY_TIMEOUT_FACTOR * MIRROR_TIMEOUT_S
+        for url in list(self._retry_times):
+            deadline = time.monotonic() + timeout_s
+            while url not in self._unreachable_urls:
+                try:
+                    return await self._fetch_url(
+                        f"{url}/{key}", path, size_bytes, read_verified, timeout_s
+                    )
+                except (MirrorMissError, ValueError):
+                    break
+                except MirrorError as error:
+                    if time.monotonic() >= deadline:
+                        _logger.warning("%s", error)
+                        await self._record_failure(url, timeout_s)
+                        break
+                    await asyncio.sleep(timeout_s / 100)
+        return None
+
+    async def _record_failure(self, url: str, timeout_s: float) -> None:
+        """A request for an absent file tells an outage from one unreadable file."""
+        self.failed_urls.add(url)
+        try:
+            with tempfile.NamedTemporaryFile() as file, suppress(MirrorMissError):
+                await self._fetch_url(f"{url}/v1/probes/0", Path(file.name), 1, str, timeout_s)
+        except MirrorError:
+            self._unreachable_urls.add(url)
+            self._retry_times[url] = time.monotonic() + _RETRY_DELAY_S
+
     async def _fetch_url(
-        self, url: str, path: Path, size_bytes: int, read_verified: Callable[[Path], T]
+        self,
+        url: str,
+        path: Path,
+        size_bytes: int,
+        read_verified: Callable[[Path], T],
+        timeout_s: float,
     ) -> T:
         is_resumed = (await asyncio.to_thread(path.stat)).st_size > 0
         async with create_mirror_session() as session:
             await append_from_url(
-                session, url, path, size_bytes, timeout_s=MIRROR_TIMEOUT_S, downlink=self._downlink
+                session, url, path, size_bytes, timeout_s=timeout_s, downlink=self._downlink
             )
         try:
             return await asyncio.to_thread(read_verified, path)
@@ -165,4 +209,4 @@ class MirrorSet:
             os.truncate(path, 0)
             if not is_resumed:  # Otherwise another source may have sent the wrong bytes.
                 raise
-        return await self._fetch_url(url, path, size_bytes, read_verified)
+        return await self._fetch_url(url, path, size_bytes, read_verified, timeout_s)

@@ -96,14 +96,14 @@ class ArchiveCopier:
         """The client's mirrors include the archive's previous URLs."""
         await asyncio.to_thread(path.touch)
         arguments = (file.key, path, file.size_bytes, file.read_verified)
-        return await self._client.mirrors.fetch_file(*arguments) is not None
+        return await self._client.mirrors.fetch_last_copy(*arguments) is not None
 
     async def _fetch_weights(self, version: Version, file: PublicFile, path: Path) -> bool:
-        if await self._fetch_from_mirrors(file, path):
-            return True
-        if version.version in self._lost_versions:
-            return False
         if version.source_version < self._archived_count:
+            if await self._fetch_from_mirrors(file, path):
+                return True
+            if version.version in self._lost_versions:
+                return False
             try:  # A download would retry the refusals until its timeout.
                 await self._client.wait_for_file(f"/{file.key}")
             except FileRefusedError:

@@ -4,7 +4,7 @@ import itertools
 import secrets
 import tempfile
 import time
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -35,6 +35,11 @@ class ArchiveSummary(msgspec.Struct, frozen=True):
     version_count: int
     uploaded_count: int
     lost_keys: tuple[str, ...] = ()
+    failed_urls: tuple[str, ...] = ()  # Mirrors and earlier stores that may have `lost_keys`.
+
+
+def describe_failed_urls(urls: Iterable[str]) -> str:
+    return "".join(f" {url} failed, and may still have them." for url in sorted(urls))
 
 
 async def archive_versions(
@@ -85,7 +90,8 @@ async def archive_versions(
             if copier.lost_keys and not is_loss_accepted:
                 raise ValueError(
                     f"{len(copier.lost_keys)} archived files are missing or corrupt in both "
-                    "stores. Nothing more was archived. Copy them to either store, or pass "
+                    f"stores.{describe_failed_urls(client.mirrors.failed_urls)} "
+                    "Nothing more was archived. Copy them to either store, or pass "
                     "--accept-data-loss to continue without them:\n" + "\n".join(copier.lost_keys)
                 )
             if number % lineage.CHECKPOINT_INTERVAL == 0 and number > archived_count:
@@ -95,7 +101,9 @@ async def archive_versions(
         if stop > first_version:
             # It may repeat the last request: a replica deletes only after one further entry.
             await operator.record_archive(Archive(url, stop, second_url), first_version)
-    return ArchiveSummary(tuple(stores), stop, copier.uploaded_count, tuple(copier.lost_keys))
+    lost_keys = tuple(copier.lost_keys)
+    failed_urls = tuple(sorted(client.mirrors.failed_urls)) if lost_keys else ()
+    return ArchiveSummary(tuple(stores), stop, copier.uploaded_count, lost_keys, failed_urls)
 
 
 async def _find_first_needed_version(
