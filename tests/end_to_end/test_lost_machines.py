@@ -56,7 +56,7 @@ async def test_empty_majority_waits_until_the_loss_is_accepted(start_network):
     await require_no_reads(network, range(3))
     assert "--accept-data-loss" in (await fetch_network_health(network.invite)).stop.remedy
     kill_replicas(network, [lagging_id])
-    start_replicas(network, [lagging_id], ["--accept-data-loss"])
+    start_replicas(network, [lagging_id], ["--accept-data-loss", "--keep-keys"])
     await network.cluster.wait_until_serving()
     async with NetworkClient(network.invite) as client:
         assert (await client.get_status()).cold_start_index > 0
@@ -65,8 +65,8 @@ async def test_empty_majority_waits_until_the_loss_is_accepted(start_network):
 # The clock loses 10 s once the file in the first argument exists.
 _CLOCK_WRAPPER = """
 import os, runpy, sys, time
-path, read_clock = sys.argv.pop(1), time.monotonic_ns
-time.monotonic_ns = lambda: read_clock() - os.path.exists(path) * 10**10
+path, read_clock = sys.argv.pop(1), time.clock_gettime_ns
+time.clock_gettime_ns = lambda clock_id: read_clock(clock_id) - os.path.exists(path) * 10**10
 runpy.run_module("mirelay", run_name="__main__")
 """
 

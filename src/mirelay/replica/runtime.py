@@ -35,7 +35,8 @@ _logger = logging.getLogger(__name__)
 
 
 def get_monotonic_ms() -> int:
-    return time.monotonic_ns() // 1_000_000
+    """No time service slews this clock. Peers would take a slew for a rollback (F1134)."""
+    return time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW) // 1_000_000
 
 
 class ReplicaRuntime:
