@@ -139,7 +139,7 @@ async def test_single_replica_resumes_after_a_loss_only_on_request(start_network
     with closing(sqlite3.connect(directory.log_path)) as connection, connection:
         connection.execute("UPDATE entries SET data = zeroblob(9) WHERE id = ?", (last_index,))
     await require_refusal(config, f"salvaged.*after index {last_index - 1} may be lost")
-    for flags in (["--accept-data-loss"], []):
+    for flags in (["--accept-data-loss", "--keep-keys"], []):
         cluster.start_node(Role.REPLICA, 0, flags)
         await cluster.wait_until_serving()
         cluster.kill_node(Role.REPLICA, 0)

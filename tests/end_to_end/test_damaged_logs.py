@@ -35,7 +35,7 @@ async def test_status_names_the_flag_that_resumes_three_damaged_logs(start_netwo
         assert "--accept-data-loss" in health.stop.remedy
         kill_replicas(network, range(3))
 
-    start_replicas(network, range(3), ["--accept-data-loss"])
+    start_replicas(network, range(3), ["--accept-data-loss", "--keep-keys"])
     health = await wait_for_health(lambda health: health.is_healthy)
     assert health.replicas[2].status.applied_index > last_index - 3
     await wait_for_health(lambda _: not any(map(read_log_loss, log_paths)))

@@ -29,7 +29,9 @@ async def salvage_logs(network, replica_count, damaged_ids):
     for index in range(replica_count):
         if index in damaged_ids:
             corrupt_entry(paths[index], GENESIS_INDEX + 1)
-        start_replicas(network, [index], ["--accept-data-loss"] * (index in damaged_ids))
+        start_replicas(
+            network, [index], ["--accept-data-loss", "--keep-keys"] * (index in damaged_ids)
+        )
     return (await wait_for_health(lambda health: health.is_healthy)).network
 
 

@@ -89,7 +89,7 @@ async def test_emptied_replica_stores_no_entry_of_a_stale_page(start_network, tm
     health = await wait_for_health(network, lambda item: item.is_healthy or needs_operator(item))
     if not health.is_healthy:  # Only the two damaged disks had the last entries.
         kill_replicas(network, range(3))
-        start_replicas(network, range(3), ["--accept-data-loss"])
+        start_replicas(network, range(3), ["--accept-data-loss", "--keep-keys"])
         del expected_entries[common_index:]
     await wait_for_index(network, len(expected_entries))
     kill_replicas(network, range(3))

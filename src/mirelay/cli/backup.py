@@ -1,14 +1,13 @@
 """The `backup` commands, for operators."""
 
-import time
 from pathlib import Path
 
 import click
 from rich.filesize import decimal as format_size
 
 from mirelay.cli.common import json_option, print_result
+from mirelay.cli.reissued_keys import keep_keys_option, require_reissued_keys
 from mirelay.operator.backup import (
-    BackupError,
     BackupSummary,
     create_backup,
     restore_backup,
@@ -17,8 +16,6 @@ from mirelay.operator.backup import (
 from mirelay.operator.backup_source import create_confirmed_backup
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.node_config import ReplicaConfig
-
-_MAX_KEY_AGE_S = 24 * 3600
 
 _config_argument = click.argument(
     "config", type=click.Path(exists=True, dir_okay=False, path_type=Path)
@@ -61,25 +58,15 @@ def verify_replica_backup(directory: Path, as_json: bool) -> None:
 @backup.command("restore")
 @_directory_argument
 @_config_argument
-@click.option(
-    "--keep-keys",
-    "should_keep_keys",
-    is_flag=True,
-    help="Do not require `mirelay network reissue-keys`. Unless the other replicas still have the "
-    "ledger, every key that was revoked after the backup becomes valid again.",
-)
+@keep_keys_option
 @json_option
 def restore_replica_backup(
     directory: Path, config: Path, should_keep_keys: bool, as_json: bool
 ) -> None:
     """Copy the backup in DIRECTORY to the empty data directory of the replica CONFIG."""
     replica_config = load_config(config, ReplicaConfig)
-    if not should_keep_keys and time.time() - (replica_config.key_epoch or 0) > _MAX_KEY_AGE_S:
-        raise BackupError(
-            f"The backup may lack revocations, and the keys of {config} were not reissued in the "
-            "last 24 hours. Stop all replicas and validators, and run `mirelay network "
-            "reissue-keys` first. If the other replicas still have the ledger, add --keep-keys."
-        )
+    if not should_keep_keys:
+        require_reissued_keys(replica_config)
     _print_summary("Restored", restore_backup(directory, replica_config), as_json)
 
 

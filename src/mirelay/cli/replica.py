@@ -7,6 +7,7 @@ from pathlib import Path
 import click
 
 from mirelay.cli.common import run_command
+from mirelay.cli.reissued_keys import keep_keys_option, require_reissued_keys
 from mirelay.cli.service_logging import log_format_option, use_log_format
 from mirelay.consensus.errors import (
     LogCorruptionError,
@@ -35,11 +36,14 @@ _logger = logging.getLogger(__name__)
     help="For one start: let the ledger continue although this log has lost committed entries "
     "that no other replica has.",
 )
+@keep_keys_option
 @log_format_option
-def replica(config: Path, is_loss_accepted: bool, log_format: str) -> None:
+def replica(config: Path, is_loss_accepted: bool, should_keep_keys: bool, log_format: str) -> None:
     """Run the replica that the file CONFIG describes, until SIGINT or SIGTERM."""
     click.get_current_context().with_resource(use_log_format(log_format))
     settings = load_config(config, ReplicaConfig)
+    if is_loss_accepted and not should_keep_keys:
+        require_reissued_keys(settings)
     gc.set_threshold(_GC_THRESHOLD)
     while True:
         try:

@@ -1,0 +1,83 @@
+"""Members' keys after `--accept-data-loss` (F1133), and after repeated commands."""
+
+import asyncio
+import shutil
+import signal
+import sys
+
+import pytest
+
+from mirelay.operator.administration import Operator
+from mirelay.operator.layout import SIGNING_KEY_FILE
+from mirelay.operator.replacement import replace_replica
+from mirelay.protocol.network import Role
+from mirelay.storage.keys import load_key
+from tests.end_to_end import test_staged_keys
+from tests.end_to_end.test_lost_revocations import require_revoked_validator
+from tests.end_to_end.test_replacement import replace_stub_validator
+from tests.end_to_end.test_replication import kill_replicas, start_replicas
+from tests.end_to_end.test_revocation import poll_as_validator
+from tests.support.commands import run_mirelay_json, run_mirelay_process
+from tests.support.restores import back_up_network, restore_network
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+async def test_accepted_loss_makes_no_revoked_key_valid(start_network, tmp_path, replica_count):
+    network, replica_ids = await start_network(replica_count), range(replica_count)
+    layout, data_directory = network.cluster.layout, network.get_data_directory(0).root
+    await network.validator.stop_polling()
+    kill_replicas(network, [0])
+    shutil.copytree(data_directory, tmp_path / "old")
+    start_replicas(network, [0])
+    await network.cluster.wait_until_serving()
+    shutil.copytree(layout.get_node_directory(Role.VALIDATOR, 0), tmp_path / "revoked")
+    await replace_stub_validator(
+        network.operator, 0, tmp_path / "lost", tmp_path / "secret_data.txt"
+    )
+    kill_replicas(network, replica_ids, is_reboot=True)
+    for replica_id in replica_ids:
+        shutil.rmtree(network.get_data_directory(replica_id).root)
+    (tmp_path / "old").rename(data_directory)
+
+    config_path = layout.get_config_path(Role.REPLICA, 0)
+    result = await run_mirelay_process("replica", config_path, "--accept-data-loss")
+    assert result[0] == 1 and "reissue-keys" in result[2]
+    run_mirelay_json("network", "reissue-keys", "--directory", layout.directory)
+    start_replicas(network, [0], ["--accept-data-loss"])
+    start_replicas(network, replica_ids[1:])
+    await network.cluster.wait_until_serving()
+    await network.operator.accept_restore()
+    await require_revoked_validator(network.invite, tmp_path / "revoked")
+    await poll_as_validator(layout.get_node_directory(Role.VALIDATOR, 0))
+
+
+async def test_repeated_acceptance_keeps_a_later_replacement(start_network, tmp_path):
+    network = await start_network(1)
+    await back_up_network(network)
+    await restore_network(network, should_reissue_keys=True)
+    await network.operator.accept_restore()
+    await replace_stub_validator(
+        network.operator, 0, tmp_path / "new", tmp_path / "secret_data.txt"
+    )
+    await network.operator.accept_restore()
+    await poll_as_validator(tmp_path / "new")
+    reissued_directory = network.cluster.layout.get_node_directory(Role.VALIDATOR, 0)
+    await require_revoked_validator(network.invite, reissued_directory)
+
+
+@pytest.mark.parametrize("output_name", ["first", "second"])
+async def test_repeated_replacement_leaves_one_copy_of_the_key(
+    start_network, tmp_path, output_name
+):
+    network, directory = await start_network(3), tmp_path / "outputs"
+    statement = "asyncio.run(replacement.replace_replica(operator, 2, output, {}))"
+    arguments = (test_staged_keys._PREFIX + statement, network.operator.directory)
+    process = await asyncio.create_subprocess_exec(
+        sys.executable, "-c", *arguments, directory / "first"
+    )
+    assert await process.wait() == -signal.SIGKILL
+    operator = Operator.load(network.operator.directory)
+    member = await replace_replica(operator, 2, directory / output_name, {})
+    network.cluster.kill_node(Role.REPLICA, 2)  # Otherwise it can exit with 1 before the teardown.
+    keys = [load_key(path).public_key for path in directory.rglob(SIGNING_KEY_FILE)]
+    assert keys == [member.public_key]
