@@ -185,7 +185,7 @@ def upgrade_contributors(old, new):
     }
     other_errors = {
         " ".join(arguments): old.run_command(
-            *arguments, "--directory", CONTRIBUTORS[0], check=False
+            *arguments, "--directory", CONTRIBUTORS[1], check=False
         ).stderr.strip()
         for arguments in OTHER_COMMANDS
     }

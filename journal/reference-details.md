@@ -320,7 +320,7 @@ The header is compact JSON padded with spaces to a multiple of 8 bytes. It has t
 | Stored | Version | Where the version is |
 |---|---|---|
 | [Ledger entries](../docs/formats.md#the-ledger), in the log and in exports | 2 | `format_version` of each entry |
-| The ledger's [rules](../docs/formats.md#changing-the-rules) | 3 | `rules_version` of each entry |
+| The ledger's [rules](../docs/formats.md#changing-the-rules) | 4 | `rules_version` of each entry |
 | The [consensus log](../docs/consensus.md#log-storage), `log.sqlite` | 1 | The first byte of its record of term and vote |
 | The record of a log's lost end, `log.sqlite.loss` | None | An unreadable one means a loss of unknown extent |
 | The blob store, `store/` | 1 | Its file `format` |
@@ -330,22 +330,23 @@ The header is compact JSON padded with spaces to a multiple of 8 bytes. It has t
 | Calibration, in entry 1 | 2 | `format_version` |
 | Photo packs | 1 | `format_version` in their safetensors metadata |
 | Synthetic datasets and trigger evidence | 1 | `format_version` |
-| Signing keys and key backups | 1 | `format_version` |
+| Signing keys and unencrypted key backups; encrypted ones | 1; 2 | `format_version` |
 | Invites; vouchers | 1; 2 | The prefix, such as `mirelay-invite-1:` |
 | A process's identity, in its certificate | 1 | The URI, which starts with `urn:mirelay:node:1:` |
 | `config.toml`, network specifications and replacement plans | 1 | `format_version` |
-| Known and issued generations, `generations.json`, `issued-*.json` and `committed-validators.json` | 1 | `format_version` |
+| Known and issued generations, `generations.json` and `issued-*.json` | 1 | `format_version` |
+| The public keys of the last `network reissue-keys`, `operator/reissued-members.json`. `key_epoch` in a `config.toml` is their generation. | None | It is a list of the ledger's member records |
+| The patterns and confirmed directories of one data directory, in base64, `selection-HASH.json` | 1 | `format_version` |
 | The earlier addresses of replaced replicas, `earlier-urls.json` | 1 | `format_version` |
 | A contributor's `index.marker` and `index.lock`; a replica's `restored` and `log-replaced` | None | They are empty |
 | Backups | 1 | `format_version` in `backup.json` |
-| Payout batches | 1 | The first column |
+| Payout batches | 2 | The first column |
 | The [write counter](../docs/consensus.md#recovery) | 1 | The first array item |
 | A contributor's [state files](../docs/client.md#state-directory); `used-examples.msgpack` | 1; 2 | `format_version` |
 | A contributor's photo signatures | 1 | The file name |
-| A replica's record of polls, `cut-off-polls.json` | 1 | `format_version`. An unreadable one is reported and ignored. |
 | The duration of a task's shortest turn, `operator/minimum-turn.json`, which is optional | 1 | `format_version` |
 | JSON logs | 1 | `format_version` of each line |
-| Simulation reports | 3 | `format_version` |
+| Simulation reports | 4 | `format_version` |
 | Text packs | 1 | The metadata key `mirelay_text_format_version` |
 | Scenarios, and a simulation's `cluster.json`, `machine.json` and `clock.json` | 1 | `format_version` |
 | A simulation's `run.json` and history files | 2 | `format_version`, which a history has in its first line |

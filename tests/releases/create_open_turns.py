@@ -1,8 +1,6 @@
 """Stores killed replicas with a turn in every state, for `test_turn_states.py`.
 
 python -m tests.releases.create_open_turns tests/releases/archives/open-turns/NAME.tar.xz
-
-A network has one holder, so the archive has a network for each of the holder's two states.
 """
 
 import asyncio
@@ -16,29 +14,27 @@ from mirelay.operator.payout_files import encode_payments
 from mirelay.operator.payouts import export_payouts
 from mirelay.protocol import commands
 from mirelay.protocol.commands import GateDecision
-from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Role
-from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.subjects import compute_subject_hash
-from mirelay.storage.keys import load_key
 from tests.support.findings import HARM
 from tests.support.networks import WRITE_COUNTER_FILE, connect_network, run_replicas
 
 _REPLICA_COUNT = 3
-_PARAMETERS = {"pipeline_depth": 4}
-_OPEN_WINDOW_MS = 20_000  # Outlasts this script, and is short enough for a test to wait for.
+_PARAMETERS = {"pipeline_depth": 4, "turn_duration_ms": 8000}  # The delay of the deferred turn.
+_OPEN_WINDOW_MS = 30_000  # Outlasts this script, and is short enough for a test to wait for.
 _STORED_NAMES = ("network", "ledger.jsonl", "payouts-1.csv", "expected.json")
 
 
 class _HistoryBuilder:
-    """Each account has at most one turn, and both are named after their final state."""
+    """Each account and its last turn are named after that turn's final state."""
 
     def __init__(self, network):
         self.network, self.validator = network, network.validator
         self.contributors, self.turn_ids = {}, {}
 
     async def add_account(self, name):
-        self.contributors[name] = await self.network.add_contributor()
+        if name not in self.contributors:
+            self.contributors[name] = await self.network.add_contributor()
         return self.contributors[name]
 
     async def start_turn(self, name):
@@ -57,7 +53,6 @@ class _HistoryBuilder:
         turn = await self.start_turn(name)
         await self.contributors[name].send_request(commands.WithdrawTurn(turn.turn_id))
         await self.contributors[name].stop_polling()
-        return turn
 
     async def open_challenge(self, turn_id):
         await self.contributors["challenger"].send_request(commands.OpenChallenge(turn_id, 1000))
@@ -74,22 +69,13 @@ class _HistoryBuilder:
 
     async def add_unpaid_outcomes(self):
         await self.decide_turn("rejected", GateDecision.REJECT)
-        turn_id = await self.decide_turn("refusal_fee_paid", GateDecision.REFUSE)
-        await self.validator.report_confirmation(turn_id, None)
-        await self.withdraw_turn("withdrawal_fee_paid")
-
-        turn = await self.withdraw_turn("fee_refunded")
-        config_path = self.network.cluster.layout.get_config_path(Role.REPLICA, 0)
-        await self.network.client.submit_request(
-            load_key(load_config(config_path, ReplicaConfig).signing_key_file),
-            commands.RefundFee(turn.account_id, turn.assigned_ms, turn.assigned_ms, turn.turn_id),
-        )
-
+        await self.decide_turn("refused", GateDecision.REFUSE)
+        await self.withdraw_turn("withdrawn")
         await self.open_challenge(await self.decide_turn("overturned"))
-        await self.start_turn("voided")  # Its account receives a priority ticket.
+        await self.start_turn("voided")  # Its account gets its ticket back.
         await self.validator.report_challenge(1, is_upheld=True)
 
-    async def add_open_turns(self, holder_name):
+    async def add_open_turns(self):
         await self.validator.report_audit(await self.decide_turn("audited"))
         for name in ("challenge_supported", "challenged"):
             await self.validator.report_audit(turn_id := await self.decide_turn(name))
@@ -98,11 +84,11 @@ class _HistoryBuilder:
         subject_hash = compute_subject_hash(job.turn, job.challenge)
         await self.validator.send_request(commands.ReportChallenge(2, subject_hash, True, HARM))
         await self.decide_turn("awaiting_audit")
-        await self.decide_turn("refused", GateDecision.REFUSE)
-        turn = await self.start_turn(holder_name)
-        await self.start_turn("successor")
-        if holder_name == "holder_submitted":
-            await self.contributors[holder_name].submit_turn(turn)
+        turn = await self.start_turn("submitted")
+        await self.start_turn("training")
+        for _ in range(2):
+            await self.withdraw_turn("deferred")
+        await self.contributors["submitted"].submit_turn(turn)
         for name in ("first_ticket", "second_ticket"):
             await (await self.add_account(name)).send_request(commands.JoinQueue())
 
@@ -126,7 +112,6 @@ class _HistoryBuilder:
 
 
 async def _store_network(directory):
-    directory.mkdir()
     with run_replicas(directory, _REPLICA_COUNT, _PARAMETERS) as cluster:
         async with connect_network(cluster, directory) as network:
             builder = _HistoryBuilder(network)
@@ -134,7 +119,7 @@ async def _store_network(directory):
             await builder.add_payments()
             await network.operator.change_parameters({"window_ms": _OPEN_WINDOW_MS}, "Longer.")
             await builder.add_unpaid_outcomes()
-            await builder.add_open_turns(directory.name)
+            await builder.add_open_turns()
             await network.audit_ledger()
             expected = await builder.fetch_expected()
         for index in range(_REPLICA_COUNT):
@@ -147,9 +132,7 @@ async def _store_network(directory):
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as root:
-        directories = [Path(root, name) for name in ("holder_training", "holder_submitted")]
-        for directory in directories:
-            asyncio.run(_store_network(directory))
+        asyncio.run(_store_network(Path(root)))
         with tarfile.open(sys.argv[1], "x:xz", preset=9) as archive:
-            for path in (directory / name for directory in directories for name in _STORED_NAMES):
-                archive.add(path, arcname=path.relative_to(root))
+            for name in _STORED_NAMES:
+                archive.add(Path(root, name), arcname=name)
