@@ -101,7 +101,7 @@ class ScriptedContributor(_Poller):
                 "device",
                 next(self._sequences),
                 self.reply.head_hash if has_head else None,
-                self._turn_id or None,
+                None if self._is_ready else self._turn_id or None,
                 float(self._is_trained),
             )
 
