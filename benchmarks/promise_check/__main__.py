@@ -29,6 +29,7 @@ _REQUIRED_COVERAGE = (
     "submission stale_parent",
     "submission slot_unavailable",
     "event turn_deferred",
+    "wrong_hash rejected: hash_mismatch",
     "full pipeline: rejected",
     "full pipeline: revert",
     "challenge is_upheld=True",

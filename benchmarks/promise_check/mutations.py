@@ -55,7 +55,7 @@ def _list_mutations(records: list[Json]) -> list[tuple[str, Json, Json]]:
 
     head, paid = find_last("/v1/head", status=200), find_last(outcome="paid")
     version = find_last(type="version_accepted", turn_id=paid["turn_id"])
-    rejection, upheld = find_last(outcome="rejected"), find_last(is_upheld=True)
+    rejection, upheld = find_last(reason_code="hash_mismatch"), find_last(is_upheld=True)
     confirmation = find_last(type="confirmation_reported", challenge_id=upheld["challenge_id"])
     support = find_last(type="challenge_supported", challenge_id=upheld["challenge_id"])
     last_request = find_last(type="request_applied")
