@@ -82,7 +82,9 @@ class FaultyContributor(Contributor):
         super()._observe_event(event)
         world = self.world
         is_accepted = isinstance(event, events.VersionAccepted) and event.turn_id
-        if is_accepted and not self.is_honest and world.random.random() < 0.15:
+        if not is_accepted or self.is_honest:
+            return
+        if world.random.random() < (0.6 if event.weights_hash.startswith("f") else 0.15):
             window_ms = world.genesis.parameters.window_ms
             delay_ms = world.random.choice([100, window_ms - 100, window_ms + 200])
             request = commands.OpenChallenge(event.turn_id, max_bond=400)

@@ -103,18 +103,25 @@ def ignore_failed_repairs():
 
 
 def pay_before_window_closes():
-    return _close_turns_early(Outcome.PAID)
+    """The ledger's own invariant compares a payment with the event's `window_end_ms`."""
+    report_gate = verdicts.report_gate
+
+    def shorten_window(*arguments):
+        return [
+            replace(event, window_end_ms=event.window_end_ms - 300)
+            if isinstance(event, events.VersionAccepted)
+            else event
+            for event in report_gate(*arguments)
+        ]
+
+    return [patch.object(verdicts, "report_gate", shorten_window)]
 
 
 def release_deposit_early():
-    return _close_turns_early(Outcome.ABANDONED)
-
-
-def _close_turns_early(outcome):
     def close_due_turns(state, time_ms):
         early_events = settlement.close_due_turns(state, time_ms + 300)
         outcomes = {item.outcome for item in early_events if isinstance(item, events.TurnClosed)}
-        return early_events if outcomes == {outcome} else settlement.close_due_turns(state, time_ms)
+        return settlement.close_due_turns(state, time_ms) if "paid" in outcomes else early_events
 
     return [patch.object(machine, "close_due_turns", close_due_turns)]
 

@@ -184,7 +184,7 @@ class Process:
 
     def _publish_slots(self):
         """A change of the slots ends the held polls."""
-        if (proposer := self.core.proposer) is None:
+        if (proposer := self.core.proposer) is None or proposer.term != self.node.term:
             return
         world, scheduler = self.world, proposer.scheduler
         slots = {key: slot for key, slot in scheduler.slots.fingerprint if slot != SlotState.NONE}

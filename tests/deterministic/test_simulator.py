@@ -33,7 +33,7 @@ EXPECTED_VIOLATIONS = {
     "skip_parent_check": "unsigned_parent",
     "skip_parent_hash_check": "unsigned_parent",
     "submit_during_gate": "second_submission",
-    "keep_turns_after_revert": "lineage",
+    "keep_turns_after_revert": "invariant",
     "skip_slot_check": "wrong_slot",
     "keep_stalling_members": "no_progress",
     "charge_abandoned_turns": "honest_loss",
