@@ -160,6 +160,37 @@ Frequent snapshots add about 30% to a seed's CPU time. The suite therefore uses 
 these four mutants, and the production limits elsewhere. The tests that use the simulator take 8% more CPU time,
 measured with both versions at once on one core. With frequent snapshots in all 120 seeds, it was 15%.
 
+## Slots
+
+Rules 4 [replaced the holder by slots](slots.md). Two members can now have a valid result for one parent, which a prompt network
+almost never shows. So a new fault delays all submissions for longer than a slot, releases them together, and often fails the leader
+when it proposes the first. Copies arrive after their sender has rebased or restarted. Slots last 100 to 1,000 ms, by seed.
+
+Faulty members also stall, never become ready, ignore their slot, or sign another parent. The checkers now allow an honest account
+no loss at all. They compare each submission's signed parent and last step with the head, and each deferral with the manual's table.
+They also require that a first slot is exclusive, and that two turns are accepted after the faults. Before, one revert satisfied that.
+
+| New schedule | Demand |
+|---|---|
+| `hostile_members` | With 8 faulty devices, 3 honest ones and no other fault, no honest turn is abandoned, and each honest account gets a version. |
+| `repeated_refusals` | Deferrals reach their limit, and the chain still recovers. Mixed faults reached only the third of the six counts. |
+| `rules_upgrade` | Replicas upgrade during the faults. The earlier release is this code with other version numbers. |
+
+The first run, of 500 new seeds from 108,000,000, **failed in one**. It had 5,186 turns, 882 races under one leader, 420 across
+two, 33 reverts during a slot, 703 rebased results and 112 restarts with a saved one. No failure so far was the product's:
+
+| False violation | Cause |
+|---|---|
+| `wrong_slot`, seed 108,000,440 | The host recorded a deposed leader's slots under the next term. |
+| `wrong_slot`, 7 of 144 development seeds | The submission was proposed before the slot started. |
+| `wrong_deferral`, 5 of 144 | A rejected turn counts as unsuccessful, and the checker did not count it. |
+| `false_receipt`, 3 seeds of the new schedules | The client took the index in a `state_conflict` for a receipt. |
+
+Fourteen mutants of the new code replace four of the deleted code, and all 38 are detected. `pay_before_window_closes` now shortens
+the window, because a new invariant of the ledger stopped the old mutant before any checker saw it.
+The simulator missed [F1090](bug-F1090-ready-member-expires.md). A new leader has no slots until the first polls, so any member can
+submit first then. That changes only the order of versions.
+
 ## Limits
 
 - No fault damages a snapshot's bytes, and its table of ledger entries is not simulated. `tests/replica/test_state_snapshots.py`
@@ -172,4 +203,3 @@ measured with both versions at once on one core. With frequent snapshots in all 
 - Uploads take no simulated time, so a leader whose blob disk is full or hangs is left to the tests on real
   processes. Reading for this list showed that such a leader kept leading while no turn could succeed. It
   now resigns.
-- Outages that each last under half a lease and hit only one holder's polls look like her own absence.

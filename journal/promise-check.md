@@ -319,14 +319,50 @@ losses dropped unsynced writes.
 | 100,000 seeds | 0b60ef0 | Finding 22 |
 | 10,000 seeds | 0b60ef0 with the fix of finding 22 | Passed |
 
+## Fifth round: slots, without fees
+
+The checks of fees, waivers and deadlines are gone. The five promises keep their checks, and `docs/pipeline.md` adds these:
+
+| Promise | Checked by |
+|---|---|
+| A submission signs the head, and only one awaits the gate | The ledger, with the signed requests |
+| `stale_parent` means that the parent has a child, and a refused submission never applies | Each reply, at its ledger index |
+| No fee exists, and neither an honest turn nor a race loses a credit | Each settlement, and the derived transfers |
+| Repeated failures cost the stated time, and the deposit returns neither early nor late | The manual's table |
+| There are at most 5 K members | Each assignment |
+| An overtaken upload is never published | A download of each scripted upload |
+| The last step ran on the parent, and a slot is exclusive | Only the [simulator](deterministic-simulation.md#slots): no record shows them |
+| The rate of admissions, the doubling of slots, and that deferred accounts are called last | Neither of the two |
+
+Two scripted members upload on one parent and submit together: without a fault, just after the leader is partitioned, just after a
+revert, and then repeatedly under the random faults. Others stall, ignore their slot or outlast it. Each scripted member sends
+its submissions again after the turn. A run fails without each kind of race, and each new check has a mutation.
+
+Both runs had 300 s of faults, with all 14 nodes and the load on three cores.
+
+| Run | Work before the restore | Result |
+|---|---|---|
+| First, seed 1090 | 710 turns, 225,605 requests, 729,361 checks. 19 races: 3 across a leader change, 2 with a revert. | No violation, before or after the restore. **It failed for one undetected mutation,** which altered the last rejection, and that was not one for a wrong hash. |
+
+In the first run, 579 of 607 honest turns were paid, and 10 were voided by reverts. Nine were refused (8 `no_benefit`, 1 `copied_delta`),
+8 missed their lease and 1 was withdrawn. None lost a credit. All six harmful turns with a verdict failed the exact check of the norm,
+so that run did not exercise the test for harm.
+
+### Were tests weakened?
+
+| Test | Verdict |
+|---|---|
+| A voucher is paid once (U1) | Stricter than its reproduction: exact totals, two restores, both accounts, and a new voucher that must still be paid. It signs the redemptions directly, instead of running `join` and `withdraw`. |
+| An unreported rollback (F852) | The same fault, with exact totals. The operator now supplies the paid files. Without them the row is exported again, and only its `payment_id` stops the payment. |
+| A false confirmation (F480) | Deleted with its option. The same assumption about paid files replaces it. |
+
 ## Open
 
 - If a majority of logs is damaged within one scrub pass and all replicas restart, the longest intact
   prefix wins without an error. Consensus cannot tell that from disaster recovery.
 - The deterministic simulator never damages the bytes of a state snapshot.
-- The committed check does not cover privacy, or whether an outage should have excused a fee. The test suite and `faults.toml` do.
+- The committed check does not cover privacy. The test suite does.
 - Its upgrade is to an edited copy of the same release. `tests/releases` covers the stored data of 4cd41ba.
-- One device can claim to have received replies, which removes the excuse for lost replies from all others.
 - A group can waste two calls for each senior ticket at no cost ([stalling](stalling.md)).
 - A ticket that only stays offline keeps its seniority, so a group can still raise its share of one draw.
 - Nothing was checked on macOS.
