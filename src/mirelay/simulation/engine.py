@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import itertools
 import math
-import os
 from collections.abc import Coroutine, Iterator
 from pathlib import Path
 from typing import Any
@@ -44,7 +43,7 @@ from mirelay.simulation.observers.event_printer import EventPrinter
 from mirelay.simulation.observers.outages import monitor_replica
 from mirelay.simulation.observers.replicas import observe_replica
 from mirelay.simulation.observers.scoring import VersionScorer
-from mirelay.simulation.performance.resources import ResourceMonitor
+from mirelay.simulation.performance.resources import ResourceMonitor, count_available_cores
 from mirelay.simulation.preparation import PreparedNetwork, prepare_network, run_cancellable
 from mirelay.simulation.progress import RunProgress
 from mirelay.simulation.recorder import ExchangeRecorder, get_observer_context
@@ -154,7 +153,7 @@ class _Run:
         plans = [plan for plan in self._accounts.plans if not scenario.find_machine(plan.share)]
         test_set = await asyncio.to_thread(load_test_set, scenario, network.baseline_inputs)
         is_live = printer.shows_losses or not plans
-        thread_count = 1 if printer.shows_losses else os.cpu_count() or 1
+        thread_count = 1 if printer.shows_losses else count_available_cores()
         directory = self._directory / "scorer"
         scorer = VersionScorer(client, directory, test_set, thread_count, self._history)
         async with contextlib.aclosing(self._population):

@@ -109,9 +109,6 @@ class PopulationSettings(Message, frozen=True, kw_only=True):
     """Fractions are of all turns. `cheater_mix` maps each behavior to its relative weight."""
 
     honest_count: Annotated[int, Meta(ge=1, le=256)] = 4
-    # Saves an import of torch for each. Off by default, because they then share one interpreter
-    # lock. Turn it on with `min_step_seconds` (journal/slots-under-attack.md).
-    has_one_honest_process: bool = False
     cheater_fraction: _Fraction = 0.2
     vanish_fraction: _Fraction = 0.1
     cheater_mix: dict[str, Annotated[float, Meta(gt=0, le=1e6)]] = msgspec.field(
@@ -198,8 +195,6 @@ class Scenario(Message, frozen=True, kw_only=True):
             )
         if self.remote_replicas and self.faults.is_enabled:
             raise ValueError("faults apply only to local processes, but remote_replicas is set")
-        if self.population.has_one_honest_process and (self.faults.is_enabled or self.dataset):
-            raise ValueError("has_one_honest_process excludes faults and a real dataset")
         if SLOW_LINK in self.population.list_behaviors() and self.links is None:
             raise ValueError(f"the behavior {SLOW_LINK!r} needs a [links] table")
         node_counts = {

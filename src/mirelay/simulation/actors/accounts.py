@@ -48,9 +48,8 @@ class Accounts:
         self.plans += map(self._create_scripted_account, schedule)
 
     def _create_honest_accounts(self) -> list[AccountPlan]:
-        is_shared = self._scenario.population.has_one_honest_process
         return [
-            self._create_honest_account(path, 0 if is_shared else index)
+            self._create_honest_account(path, index)
             for index, path in enumerate(self._network.contributor_data.collection_paths)
         ]
 

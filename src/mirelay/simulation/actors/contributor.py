@@ -54,3 +54,13 @@ class ActorContributor(Contributor):
             from mirelay.simulation.actors.shared_backend import SharedBackendTrainer
 
         return SharedBackendTrainer(task, task_file, self.options.data_path)
+
+
+class UntrainedContributor(ActorContributor):
+    """Has no trainer, and so does not load torch."""
+
+    async def load_trainer(self) -> None:
+        pass
+
+    async def measure_practice_budget(self) -> None:
+        pass

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import subprocess
+import sys
 import time
 from collections import defaultdict
 from collections.abc import Collection, Mapping
@@ -54,6 +55,10 @@ def compute_cpu_duration_s(history: History, role: str, start_s: float) -> float
         points[-1][1] - float(np.interp(start_s, *np.transpose(points)[:2]))
         for points in series.values()
     )
+
+
+def count_available_cores() -> int:
+    return len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
 
 
 class ResourceMonitor:
@@ -110,7 +115,7 @@ class ResourceMonitor:
                 time_s=time.monotonic(),
                 peak_memory_bytes=self._peak_memory_bytes,
                 cpu_duration_s=cpu_s,
-                core_count=os.cpu_count() or 1,
+                core_count=count_available_cores(),
                 mean_load_average=sum(self._load_averages) / len(self._load_averages),
                 memory_bytes=self._memory_bytes,
             )

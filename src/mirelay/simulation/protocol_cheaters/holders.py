@@ -15,15 +15,12 @@ from mirelay.contributor.work import WorkOptions
 from mirelay.protocol.api import PresenceReply
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.records import Turn
-from mirelay.simulation.actors.contributor import ActorContributor
+from mirelay.simulation.actors.contributor import ActorContributor, UntrainedContributor
 from mirelay.simulation.history import HistoryWriter, LateSubmission
 
 
-class UncheckedHolder(ActorContributor):
+class UncheckedHolder(UntrainedContributor):
     """Submits the parent unchanged, which the stock client's self-check would prevent."""
-
-    async def load_trainer(self) -> None:
-        pass
 
     async def start_session(self, turn: Turn) -> TurnBudget:
         return TurnBudget(byte_count=2)

@@ -16,7 +16,7 @@ from mirelay.protocol.errors import RequestError
 from mirelay.protocol.network import Parameters
 from mirelay.protocol.records import Turn, TurnState
 from mirelay.protocol.signing import Purpose
-from mirelay.simulation.actors.contributor import LAST_MOMENT_SHARE, ActorContributor
+from mirelay.simulation.actors.contributor import LAST_MOMENT_SHARE, UntrainedContributor
 
 _ACTIONS_PER_SLOT = 20
 
@@ -26,7 +26,7 @@ async def _wait_for_cancellation() -> NoReturn:
         await asyncio.Event().wait()
 
 
-class IdleMember(ActorContributor):
+class IdleMember(UntrainedContributor):
     """Claims readiness when an honest member would, and sends heartbeats until the turn expires."""
 
     _ready_turn_id: int | None = None
@@ -37,9 +37,6 @@ class IdleMember(ActorContributor):
             return presence
         progress = float(reply.turn.turn_id == self._ready_turn_id)
         return replace(presence, weights_hash=reply.head_hash, progress=progress)
-
-    async def load_trainer(self) -> None:
-        pass
 
     async def start_session(self, turn: Turn) -> TurnBudget:
         await self.stall_turn(turn, await self.client.get_parameters(turn.parameters_revision))
