@@ -55,6 +55,10 @@ the power of the versions for which a ready member waited.
 wasted uploads of an honest network. Without failures the last three rows equal the sixth, so they were not run there. A fixed limit of 6 resists as well as the
 chosen rule, but a saturated honest network would keep 0.36 of its work instead of 0.61. Counting waited versions looked immune to false claims, and was the worst.
 
+**The model hid a feedback loop.** On real processes that were short of CPU, every honest handoff took about one slot. Each miss counted as a failure, the next slots
+started an eighth apart, and their members had only that eighth in which to submit. An honest network then dropped 25 of 105 turns as overtaken, against 2 of 84 with the
+fixed half. So a miss now counts only if a later slot wins the version, and a slot lasts until a quarter of its time after the earlier ones have ended. The table precedes both changes.
+
 ## Costs
 
 - Under attack an honest member uploads 2.1 to 2.4 times for each version.

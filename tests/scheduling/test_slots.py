@@ -127,6 +127,27 @@ def test_staller_delays_one_version_and_leaves_after_three():
     assert pipeline.get_outcome(pipeline.turns[0]) == ("abandoned", 0)
 
 
+def test_network_in_which_every_handoff_exceeds_the_slot_demotes_nobody():
+    pipeline = Pipeline(3)
+    pipeline.set_ready(0, 1, 2)
+    pipeline.advance_time(2200)
+    assert pipeline.scheduler.slots.has_missed_slot(pipeline.turns[1].turn_id)
+    pipeline.accept_turn(pipeline.turns[0])
+    assert (pipeline.format_slots(), pipeline.scheduler.slots.failure_count) == ("nsn", 0)
+
+
+def test_early_slot_leaves_a_quarter_of_its_time_for_the_submission():
+    pipeline = Pipeline()
+    pipeline.set_ready(*range(8))
+    for turn in pipeline.turns[:3]:
+        pipeline.apply_request(turn.account_id, commands.WithdrawTurn(turn.turn_id))
+        pipeline.advance_time(100)
+    pipeline.accept_turn(pipeline.turns[3])
+    assert pipeline.format_slots() == "nnnnsnnn"
+    pipeline.advance_time(1200)
+    assert pipeline.format_slots() == "nnnnsspp"
+
+
 def test_sole_member_may_submit_long_after_its_slot():
     pipeline = Pipeline(1)
     pipeline.advance_time(8000)

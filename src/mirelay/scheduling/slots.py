@@ -20,6 +20,7 @@ from mirelay.scheduling.presence import PresenceTable
 
 _MAX_OVERTAKING_VERSION_COUNT = 3
 _RECENT_VERSION_COUNT = 8
+_MIN_SUBMISSION_SHARE = 1 / 4  # Of a slot. It remains after the earlier slots have ended.
 _MAX_SPACING_DIVISOR = 8  # Each recent failure halves the time between the starts of two slots.
 
 
@@ -50,6 +51,7 @@ class SlotTable:
         self._update_ms = clock.time_ms
         self._is_open = False
         self._start_times_ms: dict[int, int] = {}  # Of the slots on the head, by turn id.
+        self._permission_times_ms: dict[int, int] = {}  # When each of them could first submit.
         self._failure_versions: dict[int, int] = {}  # The heads of recent failures, by turn id.
 
     @property
@@ -93,7 +95,7 @@ class SlotTable:
             self._slot_time_ms += time_ms - self._update_ms
         self._update_ms = time_ms
         if self._head_version != state.head.version:
-            self._head_version, self._start_times_ms = state.head.version, {}
+            self._end_slots()
         previous_members, self._members = self._members, {}
         for turn in state.pending_turns:
             if turn.state is TurnState.TRAINING:
@@ -127,9 +129,27 @@ class SlotTable:
         was_queued, member.is_ready = member.is_queued, self._is_ready(turn)
         if was_queued and not member.is_ready and not member.has_fallen_behind:
             member.has_fallen_behind, member.timeout_start_ms = True, self._clock.time_ms
-        elapsed_ms = self._slot_time_ms - self.get_start_ms(turn.turn_id)
-        if member.missed_version is None and elapsed_ms >= self._state.parameters.slot_ms:
+        if member.missed_version is None and self._has_slot_elapsed(turn.turn_id):
             member.missed_version, member.timeout_start_ms = self._head_version, self._clock.time_ms
+
+    def _has_slot_elapsed(self, turn_id: int) -> bool:
+        slot_ms = self._state.parameters.slot_ms
+        return self._slot_time_ms >= max(
+            self.get_start_ms(turn_id) + slot_ms,
+            self._permission_times_ms.get(turn_id, math.inf) + _MIN_SUBMISSION_SHARE * slot_ms,
+        )
+
+    def _end_slots(self) -> None:
+        """A miss counts only if a later slot won. Otherwise a slow network demotes everyone."""
+        head = self._state.head
+        for turn_id, start_ms in self._start_times_ms.items():
+            if start_ms >= self.get_start_ms(head.turn_id or 0):
+                member = self._members.get(turn_id)
+                if member is not None and member.missed_version == self._head_version:
+                    member.missed_version = None
+                    self._failure_versions.pop(turn_id, None)
+        self._failure_versions.pop(head.turn_id or 0, None)
+        self._head_version, self._start_times_ms, self._permission_times_ms = head.version, {}, {}
 
     def _record_failures(self) -> None:
         for turn_id in self._start_times_ms:  # An acceptance would have cleared these.
@@ -174,3 +194,5 @@ class SlotTable:
             count = max(len(start_times_ms), 1)
             start_times_ms |= dict.fromkeys(turn_ids[:count], time_ms)
             del turn_ids[:count]
+        for turn_id in filter(self.can_submit, start_times_ms):
+            self._permission_times_ms.setdefault(turn_id, time_ms)
