@@ -67,14 +67,16 @@ FIRST_SEEDS = json.loads(FIRST_SEEDS_PATH.read_bytes())
 
 def test_random_fault_schedules_keep_every_promise():
     coverage = Counter()
-    runs = [(seed, None) for seed in range(120)]
+    runs = [(seed, {}) for seed in range(120)]
     # Two faults occur only during a planned stop's handover, which few mixed schedules reach.
-    runs += [(seed, "planned_stop") for seed in range(8)]
+    runs += [(seed, {"fault_name": "planned_stop"}) for seed in range(8)]
     # Only about one mixed schedule in 50 has a handover for each of the other two causes.
-    runs += [(seed, name) for seed in range(10) for name in ("slow_link", "validator_outage")]
-    for seed, fault_name in runs:
-        result = run_seed(seed, fault_name=fault_name)
-        assert result.violation_kind is None, f"{seed=}, {fault_name=}: {result.description}"
+    runs += [(seed, {"fault_name": "slow_link"}) for seed in range(40)]
+    runs += [(seed, {"fault_name": "validator_outage"}) for seed in range(10)]
+    runs += [(seed, {"schedule": "repeated_refusals"}) for seed in range(3)]
+    for seed, options in runs:
+        result = run_seed(seed, **options)
+        assert result.violation_kind is None, f"{seed=}, {options=}: {result.description}"
         coverage.update({".".join(name.split(".")[:2]) for name in result.coverage})
     faults = [name for name in vars(FaultInjector) if name.startswith("inject_")]
     expected_names = [
@@ -90,8 +92,8 @@ def test_random_fault_schedules_keep_every_promise():
         *("refusal.stale_parent", "refusal.slot_unavailable", "refusal.segment_missing"),
         *("session.loaded_result", "session.rebased_result"),
         *("reason.not_ready", "reason.no_submission", "reason.overtaken", "reason.no_heartbeat"),
-        *("reason.no_verdict", "reason.parent_reverted"),
-        *("event.turn_deferred", "failure_count.2", "failure_count.3"),
+        *("reason.no_verdict", "reason.parent_reverted", "event.turn_deferred"),
+        *(f"failure_count.{count}" for count in range(1, 7)),
         *("event.turn_refused", "event.challenge_supported", "event.confirmation_reported"),
         *(
             f"contributor_{kind}.{phase}"
