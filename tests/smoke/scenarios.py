@@ -26,6 +26,7 @@ _LIMITS = {
     "validator_count": 2,
     "turn_count": TURN_COUNT,
     "step_count": 16,
+    "min_step_seconds": 0.01,
     **dict.fromkeys(("thread_count", "validator_thread_count", "scoring_thread_count"), 1),
     "registered_count": 30,
     "online_count": 8,

@@ -176,8 +176,22 @@ def test_operator_commands():
 
 @cover_benchmarks("pipeline")
 def test_pipeline():
-    output = run_python("-m", "benchmarks.pipeline", "new-half-liar", "--hour-count=1")
+    output = run_python("-m", "benchmarks.pipeline", "new-liar", "--hour-count=1")
     assert re.search(r"paid_per_hour=[1-9]", output)
+
+
+@cover_benchmarks("stallers")
+def test_stallers(tmp_path):
+    (path,) = shrink_scenario("scenarios/stallers.toml", tmp_path)
+    output = run_python("-m", "benchmarks.stallers", path, tmp_path / "runs", "vanish")
+    assert re.search(r"^vanish: .* 0 credits lost", output, re.MULTILINE)
+
+
+@cover_benchmarks("secret_scanners")
+def test_secret_scanners(tmp_path):
+    (tmp_path / "manual.txt").write_text(create_text(0, 100))
+    result = json.loads(run_python("-m", "benchmarks.secret_scanners", "mirelay", tmp_path))
+    assert result["flagged"] == "0/1"
 
 
 @cover_benchmarks("step")
