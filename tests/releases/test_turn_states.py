@@ -4,6 +4,8 @@ import asyncio
 import json
 from pathlib import Path
 
+import aiohttp
+import msgspec
 import pytest
 
 from mirelay.client.exports import export_ledger
@@ -16,6 +18,7 @@ from mirelay.protocol.errors import RequestError
 from mirelay.protocol.network import Role
 from mirelay.protocol.rules_versions import MIN_RULES_VERSION
 from mirelay.protocol.signing import Purpose, SigningKey
+from mirelay.protocol.tls_contexts import create_client_context
 from mirelay.replica.proposer import Proposer
 from mirelay.replica.rules_support import RulesSupport
 from tests.releases.create_archive import REPLICA_COUNT
@@ -38,6 +41,21 @@ REMOVED_FIELDS = {
 }
 RECEIPT_TEXT_FIELDS = {"summary", "advice", "reason", "evidence"}  # No ledger stores them.
 POSITION_FIELDS = ("time_ms", "ledger_index", "ledger_hash")  # Of the head and the status.
+OLD_MESSAGES = {
+    "/v1/presence": (
+        Purpose.PRESENCE,
+        {"device_id": "a", "sequence": 1, "client_version": 2, "latency_ms": 0},
+    ),
+    "/v1/requests": (
+        Purpose.REQUEST,
+        {
+            "type": "submit_turn",
+            "turn_id": 13,
+            "segments": [{"hash": "0" * 64, "size_bytes": 1}],
+            "weights_hash": "0" * 64,
+        },
+    ),
+}
 PAYABLE_NAMES = ("audited", "challenged", "challenge_supported", "awaiting_audit")
 
 
@@ -136,6 +154,32 @@ async def test_time_and_requests_stop_until_a_majority_is_upgraded(
         turn = await network.client.get_turn(expected["turn_ids"]["successor"])
         assert turn.settlement.time_ms == time_ms
         await wait_until(network.client.get_status, lambda item: item.time_ms > time_ms)
+
+
+@pytest.mark.parametrize("path", OLD_MESSAGES)
+async def test_old_client_is_refused_finally_only_after_the_upgrade(
+    tmp_path, old_follower_ids, path
+):
+    """Until then, a leader of 0.3.0 would charge a member that exits."""
+    directory = extract_archive(ARCHIVE_PATH, tmp_path) / "holder_training"
+    async with start_stored_network(directory) as network, aiohttp.ClientSession() as session:
+        invite = network.operator.invite
+        message = SigningKey.generate().sign(invite.network_id, *OLD_MESSAGES[path])
+        options = {
+            "data": msgspec.json.encode(message),
+            "ssl": create_client_context(invite.ca_pem),
+        }
+
+        async def send_message():
+            async with session.post(invite.urls[0] + path, **options) as response:
+                return await response.json()
+
+        await network.client.get_status()
+        error = await wait_until(send_message, lambda item: "is recovering" not in item["message"])
+        assert error["code"] == "replica_recovering"
+        old_follower_ids.clear()
+        error = await wait_until(send_message, lambda item: item["code"] == "malformed_request")
+        assert "Upgrade Mirelay" in error["message"]
 
 
 async def check_upgraded_state(client, expected):

@@ -16,7 +16,9 @@ from tests.ledger.driver import HOLDER
     [(1, "Upgrade Mirelay"), (2, "Upgrade Mirelay"), (3, "unknown field"), ("1", "unknown field")],
 )
 def test_removed_field_tells_only_an_outdated_client_to_upgrade(client_version, expected_text):
-    core = SimpleNamespace(network_id="a" * 64)
+    core = SimpleNamespace(
+        get_ledger=lambda: SimpleNamespace(has_retired_rules=False), network_id="a" * 64
+    )
     presence = {"device_id": "a", "sequence": 1, "ready_in_ms": 0, "client_version": client_version}
     message = HOLDER.sign_text(core.network_id, Purpose.PRESENCE, json.dumps(presence))
     decoder = msgspec.json.Decoder(Presence)

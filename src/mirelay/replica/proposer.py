@@ -27,7 +27,7 @@ from mirelay.replica.blobs.inventory import BlobInventory
 from mirelay.replica.entry_reader import EntryReader
 from mirelay.replica.log_entries import decode_operation
 from mirelay.replica.refused_requests import RefusedRequests
-from mirelay.replica.rules_support import RulesSupport
+from mirelay.replica.rules_support import RulesSupport, refuse_retired_rules
 from mirelay.scheduling.clock import LedgerClock
 from mirelay.scheduling.scheduler import Scheduler
 
@@ -287,12 +287,7 @@ class Proposer:
         )
 
     def _check_request(self, message: SignedMessage) -> None:
-        if self._ledger.has_retired_rules:
-            raise RequestError(
-                ErrorCode.REPLICA_RECOVERING,
-                f"The ledger has the retired rules_version={self._state.rules_version}. It resumes "
-                "once a majority of the replicas runs this release.",
-            )
+        refuse_retired_rules(self._ledger)
         with self._refused_requests.guard_check(message):
             decided_events = decide_command(self._state, message)
         for event in decided_events:

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Collection
 
+from mirelay.ledger.machine import Ledger
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.api import MAX_WAIT_MS
 from mirelay.protocol.errors import ErrorCode, RequestError
@@ -10,6 +11,15 @@ from mirelay.protocol.rules_versions import UpgradeRequiredError
 
 # Two job polls. A member that is silent for longer may be starting with an earlier release.
 _REPORT_TIMEOUT_MS = 2 * MAX_WAIT_MS
+
+
+def refuse_retired_rules(ledger: Ledger) -> None:
+    if ledger.has_retired_rules:
+        raise RequestError(
+            ErrorCode.REPLICA_RECOVERING,
+            f"The ledger has the retired rules_version={ledger.state.rules_version}. It resumes "
+            "once a majority of the replicas runs this release.",
+        )
 
 
 class RulesSupport:

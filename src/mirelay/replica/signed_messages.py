@@ -12,7 +12,7 @@ from nacl.bindings import crypto_core_ed25519_is_valid_point
 from mirelay.protocol import api, commands
 from mirelay.protocol.check_cache import cache_success, record_passed_checks
 from mirelay.protocol.checkpoints import Checkpoint
-from mirelay.protocol.client_versions import refuse_outdated_client
+from mirelay.protocol.client_versions import OutdatedClientError, refuse_outdated_client
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.signing import (
     SIGNED_MESSAGE_DECODER,
@@ -25,6 +25,7 @@ from mirelay.protocol.unambiguous_json import require_unambiguous_json
 from mirelay.protocol.vouchers import verify_redemption
 from mirelay.replica.checkpoints import require_checkpoint
 from mirelay.replica.core import ReplicaCore
+from mirelay.replica.rules_support import refuse_retired_rules
 
 REQUESTS_PATH = "/v1/requests"
 PRESENCE_PATH = "/v1/presence"
@@ -35,7 +36,11 @@ def admit_message(
     core: ReplicaCore, data: bytes | str, purpose: Purpose, decoder: msgspec.json.Decoder[T]
 ) -> tuple[SignedMessage, T]:
     """Return the signed message in `data` and its decoded payload, or raise `RequestError`."""
-    message, payload = _verify_message(core.network_id, data, purpose, decoder)
+    try:
+        message, payload = _verify_message(core.network_id, data, purpose, decoder)
+    except OutdatedClientError:
+        refuse_retired_rules(core.get_ledger())  # A leader of an earlier release may accept it.
+        raise
     if message.checkpoint is not msgspec.UNSET:
         require_checkpoint(core, Checkpoint.parse_text(message.checkpoint))
     return message, payload
