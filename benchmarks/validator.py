@@ -18,7 +18,6 @@ import numpy as np
 import torch
 
 from mirelay.operator.initial_model import calibrate_model
-from mirelay.operator.staged_inputs import stage_inputs
 from mirelay.protocol.network import Role
 from mirelay.protocol.records import TurnState
 from mirelay.simulation.cluster.local import reserve_replicas
@@ -113,8 +112,6 @@ async def run_benchmark(arguments, directory):
             recipe=arguments.recipe,
             **paths,
         )
-        (directory / "staged").mkdir()
-        specification = stage_inputs(specification, directory / "staged")
         model = calibrate_model(specification)
         recipe = model.recipe
         with run_cluster(specification, model, directory) as cluster:

@@ -1,4 +1,4 @@
-# F908: the upgrade from 0.1.0 voids an unsubmitted turn (open)
+# F908: the upgrade from 0.1.0 voids an unsubmitted turn (by design)
 
 **Found by** a model-run review of the manual, as [contradiction D10](suspected-bugs.md).
 
@@ -8,4 +8,6 @@
 
 **Fix.** None was attempted. It would change the ledger events of an upgrade that networks may have recorded.
 
-**Test.** `tests/releases/test_open_turns.py::test_unsubmitted_turn_stays_open_after_the_upgrade`, an expected failure.
+Since 0.4.0, every upgrade of [retired rules](retired-rules.md) does the same, because the old client could not submit the turn. The manual says so.
+
+**Test.** `tests/releases/test_open_turns.py` checks the refund and the ticket.

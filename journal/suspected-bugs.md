@@ -47,7 +47,7 @@ A last audit checked the outcomes. **Run** means that it ran the test on the fix
 | D7: a refusal costs nothing | True of requests, by that test. Fees of refused honest turns are **open**: [F71](bug-F71-honest-refusals.md) | Run; F71 read |
 | D8: poison loses money | **Open:** [F68](bug-F68-poison-in-lineage.md), [F70](bug-F70-paid-without-new-examples.md), [F109](bug-F109-damage-inside-training.md) | Read |
 | D9: a slow device waits instead of paying | Fixed: [F275](bug-F275-slow-device-in-empty-pipeline.md) | Run |
-| D10: an earlier network opens whole | True of its ledger, versions and accepted turns: `tests/releases/test_open_turns.py`. The upgrade from 0.1.0 still voids unsubmitted turns, at no cost. **Open:** [F908](bug-F908-upgrade-voids-unsubmitted-turn.md). Rejected turns' blobs were not checked. | Read |
+| D10: an earlier network opens whole | True of its ledger, versions and accepted turns: `tests/releases/test_open_turns.py`. The upgrade from 0.1.0 still voids unsubmitted turns, at no cost. That is the design: [F908](bug-F908-upgrade-voids-unsubmitted-turn.md). Rejected turns' blobs were not checked. | Read |
 | D11: a machine never returns after a power loss | Both pages now name the empty replica first, which needs no assertion. | Read |
 | D12: a confirmation has its own examples | True since [F351](bug-F351-evidence-confirmation-shares-examples.md). Published metrics have a third, overlapping sample. | Run |
 | D13: 100 examples or 1,024 sequences | Wording: a task may have a higher minimum. | Read |

@@ -184,7 +184,7 @@ def _create_long_history():
     driver.send(OPERATOR, FundPool(100_000))
     for _ in range(_LONG_HISTORY_TURN_COUNT):
         if generator.random() < 0.3:
-            driver.withdraw_turn(generator.choice(keys), held_ms=generator.randrange(1500))
+            driver.withdraw_turn(generator.choice(keys))
         else:
             turn_id = driver.complete_turn(generator.choice(keys))
             driver.report_audit(turn_id, generator.randrange(2 * FULL_SCORE))

@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).parents[2]
+CHANGELOG_HEADINGS = re.findall(r"# (Upgrading a network.*)", (ROOT / "CHANGELOG.md").read_text())
 
 
 def list_steps(file_name, heading):
@@ -16,14 +17,17 @@ def list_steps(file_name, heading):
 
 @pytest.fixture(
     params=[
-        ("CHANGELOG.md", "Upgrading a network from 0.2.0"),
-        ("CHANGELOG.md", "Upgrading a network from 0.1.0"),
+        *(("CHANGELOG.md", heading) for heading in CHANGELOG_HEADINGS),
         ("docs/operating.md", "Upgrading"),
     ],
     ids=" ".join,
 )
 def text(request):
     return " ".join(list_steps(*request.param))
+
+
+def test_changelog_has_steps_for_both_ledger_formats():
+    assert all(version in " ".join(CHANGELOG_HEADINGS) for version in ("0.1.0", "0.2.0"))
 
 
 def test_services_stop_before_the_install_and_start_after_it(text):
