@@ -16,7 +16,7 @@ ledger of 0.3.0. Verification refuses a payment 1 ms before the window's end, on
 that was not accepted, and a second one. It **accepts a bare transfer** of a turn's reserve to its author, without the closing event. A rule for
 that account would not help, because the forger could use the reward pool instead. Closing every such path means deciding the entry again.
 
-The old release still can. In all six runs that tried it, its `ledger verify` read the upgraded export up to the upgrade entry, and stopped there.
+The old release still can. In all seven runs that tried it, its `ledger verify` read the upgraded export up to the upgrade entry, and stopped there.
 
 A wrong guess: replay would be much faster. For 1,102 entries of 0.3.0, timed alternately, deciding took 0.45, 0.42 and 0.44 CPU s,
 and replay 0.39, 0.43 and 0.37.
@@ -49,8 +49,9 @@ Each row is one run, in order. Every run kept the old events, verified, and paid
 | 0.3.0 | Full stop | 3, 0, 7 | 0 | **2 of 3** (F1124) |
 | 0.3.0 | Paused, rolling, leader second | 0, 0, 0 | 0 | 3 of 3 |
 | 0.3.0 | Full stop, after all fixes | 2, 0, 6 | 0 | 3 of 3 |
+| 0.3.0 | Rolling, leader first, after all fixes | 3, 0, 10 | 0 | 3 of 3 |
 
-Unless the old leader is last, the third replica exits at the upgrade entry. The earlier step "wait until `network status` exits with 0"
+If an upgraded replica leads once two are upgraded, as in three of the five rolling runs, the third replica exits at the upgrade entry. The earlier step "wait until `network status` exits with 0"
 would then never end, so the changelog says to continue.
 
 ## Bugs
