@@ -47,6 +47,16 @@ def test_restored_replica_loses_no_committed_entry(arguments):
         restore_beside_lagging_peer(*arguments)
 
 
+def test_follower_whose_delay_jumps_still_stores_committed_entries():
+    cluster = start_cluster(3, RaftNode)
+    cluster.exchange_clocks()
+    cluster.timerless_ids = {2}
+    cluster.get_delays = lambda message: [4000 if message.target == 2 else 1]
+    index = cluster.propose_payload(0, b"late")
+    cluster.run_for(30_000)
+    assert cluster.get_node(2).commit_index == index
+
+
 def test_storing_the_entries_of_an_unconfirmed_leader_is_unsafe():
     with (
         patch.object(PeerClocks, "is_confirmed", return_value=True),

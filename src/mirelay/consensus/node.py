@@ -441,10 +441,14 @@ class RaftNode:
         # A replica that forgot its vote in this term must not cast another one.
         state.voted_for = Vote(request.source, request.boot_nonce)
         if request.entries and not self.peer_clocks.is_confirmed(request.clocks, state.now_ms):
-            # A restored leader reuses indexes for other entries. The reply informs it.
-            request = replace(
-                request, entries=(), previous_index=0, previous_term=0, previous_digest=None
+            # A restored leader reuses indexes for other entries, which it cannot commit. The reply
+            # informs it.
+            committed = tuple(
+                item for item in request.entries if item.index <= request.commit_index
             )
+            request = replace(request, entries=committed)
+            if not committed:
+                request = replace(request, previous_index=0, previous_term=0, previous_digest=None)
         if self._known_nonces is not None:
             entries = (entry for entry in request.entries if entry.index > state.commit_index)
             if list_rejoin_nonces(state.replica_id, entries) - self._known_nonces:
