@@ -59,6 +59,10 @@ chosen rule, but a saturated honest network would keep 0.36 of its work instead 
 started an eighth apart, and their members had only that eighth in which to submit. An honest network then dropped 25 of 105 turns as overtaken, against 2 of 84 with the
 fixed half. So a miss now counts only if a later slot wins the version, and a slot lasts until a quarter of its time after the earlier ones have ended. The table precedes both changes.
 
+**Slow links needed two more changes.** In the first heavy-tailed run on real processes, the slowest quarter got 0.36 of its share, although the model had predicted 0.71. Its devices
+missed admissions while they downloaded the head, and were overtaken after one slot. A call that holds the head's parent is now admitted, which also deleted the calls' grace period.
+And a slot lasts half as long again until four have failed within eight versions.
+
 ## Costs
 
 - Under attack an honest member uploads 2.1 to 2.4 times for each version.

@@ -83,8 +83,7 @@ def test_going_offline_is_not_a_missed_call():
     assert not list_called_accounts(harness)
 
 
-@pytest.mark.parametrize(("download_ms", "expected_index"), [(100, 1), (400, 2)])
-def test_earlier_call_gets_a_tenth_of_a_turn_to_follow_the_head(download_ms, expected_index):
+def test_earlier_call_is_admitted_while_it_downloads_the_head():
     harness = Harness(3, turn_duration_ms=3000)
     holder, slow, fast = harness.accounts
     turn = harness.assign_turn(holder)
@@ -92,10 +91,10 @@ def test_earlier_call_gets_a_tenth_of_a_turn_to_follow_the_head(download_ms, exp
     harness.run_for(100, [slow, fast])
     harness.accept_turn(turn)
     harness.presence_fields[slow] = {"weights_hash": turn.parent_hash}
-    harness.run_for(download_ms, [fast], [slow])
+    harness.run_for(400, [fast], [slow])
     harness.presence_fields.clear()
     harness.run_for(100, [fast, slow])
-    assert harness.state.turns[2].account_id == harness.accounts[expected_index]
+    assert harness.state.turns[2].account_id == slow
 
 
 def test_short_queue_is_called_in_the_reply_to_its_first_poll():

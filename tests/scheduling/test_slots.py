@@ -41,8 +41,9 @@ def test_each_empty_slot_doubles_the_members_that_may_submit():
     pipeline.set_ready(*range(8))
     for expected, duration_ms in [
         ("snnnnnnn", 1000),
-        ("ssnnnnnn", 500),
+        ("spnnnnnn", 500),
         ("ssppnnnn", 500),
+        ("sspppppp", 500),
         ("sssspppp", 500),
         ("ssssssss", 500),
     ]:
@@ -74,7 +75,7 @@ def test_fast_junior_cannot_overtake_a_senior_that_downloads_the_head():
     pipeline.set_ready(0, 1, weights_hash=pipeline.state.head.weights_hash)
     pipeline.set_ready(2)
     pipeline.accept_turn(pipeline.turns[0])
-    for _ in range(10):
+    for _ in range(15):
         with pytest.raises(RequestError, match="slot_unavailable"):
             pipeline.scheduler.authorize_submission(pipeline.turns[2].turn_id)
         pipeline.advance_time(100)
@@ -96,7 +97,7 @@ def test_member_that_waited_beyond_the_timeout_gets_time_to_catch_up():
     pipeline.submit_turn(first)
     pipeline.set_ready(1)
     pipeline.set_ready(2, weights_hash=pipeline.state.head.weights_hash)
-    pipeline.advance_time(10_000)
+    pipeline.advance_time(10_500)
     pipeline.report_gate(first, commands.GateDecision.ACCEPT)
     pipeline.accept_turn(second)
     pipeline.advance_time(9000)
@@ -118,7 +119,7 @@ def test_member_that_is_ready_only_between_slots_extends_its_timeout_once():
 def test_staller_delays_one_version_and_leaves_after_three():
     pipeline = Pipeline(4)
     pipeline.set_ready(*range(4))
-    pipeline.advance_time(1000)
+    pipeline.advance_time(1500)
     for turn, expected in zip(pipeline.turns[1:], ("nnsn", "nnns", "nnnn"), strict=True):
         assert pipeline.get_outcome(pipeline.turns[0]) is None
         pipeline.accept_turn(turn)
@@ -130,7 +131,7 @@ def test_staller_delays_one_version_and_leaves_after_three():
 def test_network_in_which_every_handoff_exceeds_the_slot_demotes_nobody():
     pipeline = Pipeline(3)
     pipeline.set_ready(0, 1, 2)
-    pipeline.advance_time(2200)
+    pipeline.advance_time(2700)
     assert pipeline.scheduler.slots.has_missed_slot(pipeline.turns[1].turn_id)
     pipeline.accept_turn(pipeline.turns[0])
     assert (pipeline.format_slots(), pipeline.scheduler.slots.failure_count) == ("nsn", 0)
@@ -139,20 +140,20 @@ def test_network_in_which_every_handoff_exceeds_the_slot_demotes_nobody():
 def test_early_slot_leaves_a_quarter_of_its_time_for_the_submission():
     pipeline = Pipeline()
     pipeline.set_ready(*range(8))
-    for turn in pipeline.turns[:3]:
+    for turn in pipeline.turns[:4]:
         pipeline.apply_request(turn.account_id, commands.WithdrawTurn(turn.turn_id))
         pipeline.advance_time(100)
-    pipeline.accept_turn(pipeline.turns[3])
-    assert pipeline.format_slots() == "nnnnsnnn"
+    pipeline.accept_turn(pipeline.turns[4])
+    assert pipeline.format_slots() == "nnnnnsnn"
     pipeline.advance_time(1200)
-    assert pipeline.format_slots() == "nnnnsspp"
+    assert pipeline.format_slots() == "nnnnnssp"
 
 
 def test_sole_member_may_submit_long_after_its_slot():
     pipeline = Pipeline(1)
     pipeline.advance_time(8000)
     pipeline.set_ready(0)
-    pipeline.advance_time(10_000)
+    pipeline.advance_time(10_500)
     assert pipeline.format_slots() == "s"
     pipeline.advance_time(100)
     assert pipeline.get_outcome(pipeline.turns[0]) == ("abandoned", 0)
@@ -161,7 +162,7 @@ def test_sole_member_may_submit_long_after_its_slot():
 def test_gate_of_a_refused_submission_uses_up_no_other_slot():
     pipeline = Pipeline(3)
     pipeline.set_ready(0, 1, 2)
-    pipeline.advance_time(1100)
+    pipeline.advance_time(1400)
     pipeline.submit_turn(pipeline.turns[0])
     pipeline.advance_time(1500)
     assert pipeline.format_slots() == "npn"

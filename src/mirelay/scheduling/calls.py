@@ -100,8 +100,6 @@ class CallList:
             if (command := self._create_assignment(account_id, time_ms)) is not None:
                 self._calls[account_id].is_assigned = True
                 break
-            if self._is_catching_up(account_id, time_ms):
-                return None
             earlier_calls.append(self._calls[account_id])
         if command is not None or time_ms - vacancy_start_ms >= interval_ms:
             for call in earlier_calls:
@@ -110,13 +108,15 @@ class CallList:
         return command
 
     def holds_head(self, account_id: str, time_ms: int) -> bool:
-        return self._find_weights_hash(account_id, time_ms) == self._state.head.weights_hash
+        """The head's parent suffices."""
+        presence = self._find_recent_presence(account_id, time_ms)
+        return presence is not None and self._state.is_head_or_parent(presence.weights_hash)
 
     def _create_assignment(self, account_id: str, time_ms: int) -> AssignTurn | None:
         """Return None unless the device holds the head, and agrees to the deposit."""
         head, presence = self._state.head, self._find_recent_presence(account_id, time_ms)
         # A poll with a `turn_id` announces its weights only for that turn, which may be voided.
-        if presence is None or presence.turn_id or presence.weights_hash != head.weights_hash:
+        if presence is None or presence.turn_id or not self.holds_head(account_id, time_ms):
             return None
         deposit = self._state.parameters.deposit
         if deposit > (presence.max_deposit or deposit):
@@ -147,20 +147,6 @@ class CallList:
             ):
                 self._calls[account_id] = _Call(time_ms, is_preferred=True)
                 self._preferred_count += 1
-
-    def _is_catching_up(self, account_id: str, time_ms: int) -> bool:
-        """Without a grace period after each version, the fastest link would get every turn."""
-        state, parameters = self._state, self._state.parameters
-        if state.head.turn_id is None:
-            return False
-        turn = state.turns[state.head.turn_id]
-        grace_ms = min(parameters.turn_duration_ms // 10, parameters.interval_ms // 2)
-        is_recent = time_ms - (turn.accepted_ms or 0) < grace_ms
-        return is_recent and self._find_weights_hash(account_id, time_ms) == turn.parent_hash
-
-    def _find_weights_hash(self, account_id: str, time_ms: int) -> str | None:
-        presence = self._find_recent_presence(account_id, time_ms)
-        return None if presence is None else presence.weights_hash
 
     def _find_recent_presence(self, account_id: str, time_ms: int) -> Presence | None:
         device = self._presence.find_online_device(account_id, time_ms)

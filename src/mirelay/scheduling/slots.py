@@ -20,6 +20,8 @@ from mirelay.scheduling.presence import PresenceTable
 
 _MAX_OVERTAKING_VERSION_COUNT = 3
 _RECENT_VERSION_COUNT = 8
+# Slow devices need more time, and so would stallers. Frequent failures therefore end the extension.
+_EXTENSION_SHARE, _FREQUENT_FAILURE_COUNT = 1 / 2, 4
 _MIN_SUBMISSION_SHARE = 1 / 4  # Of a slot. It remains after the earlier slots have ended.
 _MAX_SPACING_DIVISOR = 8  # Each recent failure halves the time between the starts of two slots.
 
@@ -134,8 +136,9 @@ class SlotTable:
 
     def _has_slot_elapsed(self, turn_id: int) -> bool:
         slot_ms = self._state.parameters.slot_ms
+        extension_share = _EXTENSION_SHARE if self.failure_count < _FREQUENT_FAILURE_COUNT else 0
         return self._slot_time_ms >= max(
-            self.get_start_ms(turn_id) + slot_ms,
+            self.get_start_ms(turn_id) + (1 + extension_share) * slot_ms,
             self._permission_times_ms.get(turn_id, math.inf) + _MIN_SUBMISSION_SHARE * slot_ms,
         )
 
@@ -162,15 +165,12 @@ class SlotTable:
         }
 
     def _is_ready(self, turn: Turn) -> bool:
-        """The head's parent counts too. Otherwise the fastest downlink would get every slot."""
         device = self._presence.find_online_device(turn.account_id, self._clock.time_ms)
         presence = None if device is None else device.presence
         return (
             presence is not None
             and (presence.turn_id, presence.progress) == (turn.turn_id, 1)
-            and any(
-                presence.weights_hash == item.weights_hash for item in self._state.versions[-2:]
-            )
+            and self._state.is_head_or_parent(presence.weights_hash)
         )
 
     def _list_exclusive_starts(self) -> list[int]:
