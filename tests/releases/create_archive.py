@@ -25,14 +25,16 @@ from mirelay.contributor.key_backup import encode_backup
 from mirelay.ledger.verification import LedgerVerificationError, verify_ledger
 from mirelay.operator.backup import create_backup
 from mirelay.operator.layout import NetworkLayout
+from mirelay.operator.payout_files import encode_payments
 from mirelay.operator.payouts import export_payouts
 from mirelay.operator.replacement import replace_replica, replace_validator
-from mirelay.protocol.commands import ArchiveVersions, FundPool, OpenChallenge
+from mirelay.protocol.commands import ArchiveVersions, FundPool, OpenChallenge, UpgradeRules
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig, ValidatorConfig
 from mirelay.protocol.records import Archive
+from mirelay.protocol.rules_versions import MIN_RULES_VERSION
 from mirelay.protocol.tokens import encode_voucher
 from mirelay.replica.disk.data_directory import DataDirectory
 from tests.contributor.network import run_network
@@ -96,7 +98,9 @@ async def _store_network(directory):
         challenge = OpenChallenge(open_turn.turn_id, max_bond=100)
         await client.submit_request(accounts[0].load_key(), challenge)
         await withdraw_credits(accounts[0], 100, "first payment")
-        await export_payouts(operator, 1)
+        payments = (await export_payouts(operator, 1)).payments
+        content = encode_payments(operator.invite.network_id, payments)
+        (directory / "payouts-1.csv").write_bytes(content)
         await withdraw_credits(accounts[1], 50, "second payment")  # In no batch yet.
         await operator.change_parameters({"window_ms": 60_000}, "A longer window.")
         statements = [await fetch_statement(item) for item in accounts]
@@ -221,6 +225,9 @@ def _store_ledgers(directory):
             stored_patterns |= patterns
             _write_lines(directory / f"{index}.jsonl", lines)
     _write_lines(directory / "long.jsonl", _create_long_history())
+    driver = LedgerDriver(rules_version=MIN_RULES_VERSION - 1)
+    driver.apply(UpgradeRules(MIN_RULES_VERSION, "0"))
+    _write_lines(directory / "upgraded.jsonl", driver.export_lines())
 
 
 def create_archive(path):

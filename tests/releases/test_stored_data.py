@@ -167,9 +167,10 @@ async def test_network_opens_whole_and_continues(directory, tmp_path):
         )
         assert tensors == stored_tensors
 
-        with pytest.raises(ValueError, match="An earlier release exported batch 1"):
-            await export_payouts(network.operator, 1)
-        paid_path = network.operator.directory / "payouts" / "payouts-1.csv"
+        if not (paid_path := directory / "payouts-1.csv").exists():  # Before 0.4.0.
+            with pytest.raises(ValueError, match="An earlier release exported batch 1"):
+                await export_payouts(network.operator, 1)
+            paid_path = network.operator.directory / "payouts" / "payouts-1.csv"
         export = await export_payouts(network.operator, 2, [paid_path])
         assert [payment.amount for payment in export.payments] == [50]
 
