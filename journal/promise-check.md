@@ -343,6 +343,12 @@ Both runs had 300 s of faults, with all 14 nodes and the load on three cores.
 | Run | Work before the restore | Result |
 |---|---|---|
 | First, seed 1090 | 710 turns, 225,605 requests, 729,361 checks. 19 races: 3 across a leader change, 2 with a revert. | No violation, before or after the restore. **It failed for one undetected mutation,** which altered the last rejection, and that was not one for a wrong hash. |
+| Second, seed 1091, with F1090 fixed | 777 turns, 183,078 requests, 624,178 checks. 36 races: 4 across a leader change, 3 with a revert. | **Failed: two turns with the label `harm` were accepted.** No other violation, and every mutation was detected. |
+
+The two turns raised the loss by 0.70 and 0.03, with a calibrated limit of 0.73, and earned nothing. Both deltas were trained two
+versions before their parent, so the port had probably weakened this cheater. It trains on its parent again, and the check is
+unchanged. That repair has not been run. Eleven honest turns of that run expired as `not_ready`: five after the check had
+killed their contributors, two under the random faults, and four after the restore.
 
 In the first run, 579 of 607 honest turns were paid, and 10 were voided by reverts. Nine were refused (8 `no_benefit`, 1 `copied_delta`),
 8 missed their lease and 1 was withdrawn. None lost a credit. All six harmful turns with a verdict failed the exact check of the norm,

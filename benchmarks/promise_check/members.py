@@ -133,6 +133,8 @@ class ScriptedMember(Device):
             self._reply["head_hash"],
         )
         context = await self._fetch_context(turn_id, version)
+        if behavior == "harm":  # Its label must not depend on a delta for another parent.
+            delta = await asyncio.to_thread(self._train_delta, behavior, context)
         segment, weights_hash, loss_rise = await asyncio.to_thread(
             self._encode_delta, context, parent_hash, delta
         )
