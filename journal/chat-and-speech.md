@@ -51,7 +51,7 @@ need each architecture's masks and positions. So the model's own `forward` runs,
 
 - An entry's key includes a hash of the frozen weights, because a contributor practices on random weights first.
 - It is in memory only, up to 3 GiB or an eighth of the available memory, and is erased whenever the dataset is loaded.
-- Only evaluations add entries. So validators and `init` gain now. A contributor gains once she evaluates her examples while she waits, which is not built.
+- An evaluation adds entries, and training does at an example's second use. So validators and `init` gain now. A contributor gains once she evaluates her examples while she waits, which is not built.
 - `photo-classes` does not use it yet, because its augmentation must first depend on the example alone.
 
 ## Reading files

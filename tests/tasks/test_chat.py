@@ -207,6 +207,13 @@ def test_incomplete_model_is_refused(tmp_path):
         import_task("chat", directory, tmp_path)
 
 
+def test_nested_config_cannot_select_a_timm_model():
+    config = {"model_type": "gemma3n", "vision_config": {"model_type": "timm_wrapper"}}
+    backbone = {"name": "tiny", "library": "transformers", "config": config}
+    with pytest.raises(TaskError, match="'timm_wrapper' is unsupported"):
+        load_task("chat", {"backbone": backbone}).create_model()
+
+
 def test_network_cannot_choose_the_names_of_exported_files(tmp_path):
     runner, weights, _ = import_chat(tmp_path)
     files = json.loads((path := tmp_path / "processor.json").read_bytes())

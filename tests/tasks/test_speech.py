@@ -155,8 +155,7 @@ def test_export_transcribes_as_the_word_error_rate_says(tmp_path, options):
 def test_cached_encoder_gives_equal_weights(tmp_path):
     runner, weights, dataset = import_speech(tmp_path)
     expected = train_weights(runner, weights, dataset, 2)
-    runner.compute_mean_loss(weights, dataset)
-    runner.task._encode_audio = None
+    runner.task._encode_audio = None  # The second step has filled the cache.
     assert train_weights(runner, weights, dataset, 2).compute_hash() == expected.compute_hash()
 
 

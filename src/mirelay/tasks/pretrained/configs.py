@@ -5,6 +5,7 @@ from collections.abc import Mapping
 from typing import Any
 
 from mirelay.tasks.pretrained.extras import import_extra
+from mirelay.tasks.task import TaskError
 
 
 def describe_architecture(config: Any, image_size: int | None = None) -> dict[str, Any]:
@@ -15,6 +16,8 @@ def select_architecture(config: Mapping[str, Any], image_size: int | None = None
     """Keep only the model type's own fields. Others can name remote code or a kernel on the hub."""
     transformers = import_extra("transformers")
     config_type = transformers.CONFIG_MAPPING[config["model_type"]]
+    if issubclass(config_type, transformers.TimmWrapperConfig):  # Its arguments can name a file.
+        raise TaskError("model_type='timm_wrapper' is unsupported; name the timm model itself")
     common_keys = transformers.PreTrainedConfig.__dataclass_fields__
     fields = {"model_type": config["model_type"]}
     for key, value in config.items():

@@ -26,6 +26,7 @@ class PrefixCache:
         self.byte_count = 0
         self._lock = threading.Lock()
         self._entries: dict[tuple[object, int], Tensor] = {}
+        self._trained_keys = set[tuple[object, int]]()
         self._frozen_hashes = weakref.WeakKeyDictionary[nn.Module, bytes]()
         self._last_hashed: tuple[list[weakref.ref[Array]], bytes] = [], b""
 
@@ -35,7 +36,7 @@ class PrefixCache:
 
     def clear_entries(self) -> None:
         with self._lock:
-            self._entries, self.byte_count = {}, 0
+            self._entries, self._trained_keys, self.byte_count = {}, set(), 0
 
     def get_prefixes(
         self,
@@ -45,7 +46,7 @@ class PrefixCache:
     ) -> list[Tensor]:
         """`compute_prefixes` receives the rows without an entry.
 
-        Only an evaluation adds entries, because a turn reads most examples once.
+        Training adds an entry only at its second use, because a turn reads most examples once.
         """
         device, frozen_hash = example_ids.device, self._frozen_hashes.get(model)
         context = frozen_hash, device, torch.is_autocast_enabled(device.type)
@@ -55,8 +56,10 @@ class PrefixCache:
         if rows := [row for row in range(len(keys)) if row not in prefixes]:
             with torch.no_grad():
                 prefixes.update(zip(rows, compute_prefixes(rows), strict=True))
-        if frozen_hash and not torch.is_grad_enabled():
-            for row in rows:
+        for row in rows if frozen_hash else ():
+            if torch.is_grad_enabled() and keys[row] not in self._trained_keys:
+                self._trained_keys.add(keys[row])
+            else:
                 self._add_entry(keys[row], prefixes[row])
         return [prefixes[row].to(device) for row in range(len(keys))]
 

@@ -180,8 +180,6 @@ class _Transformers:
 
     def create_model(self, config: Mapping[str, Any], options: PhotoClassOptions) -> nn.Module:
         transformers = import_extra("transformers")
-        if config["model_type"] == "timm_wrapper":
-            raise TaskError("model_type='timm_wrapper' is unsupported; name the timm model itself")
         model: nn.Module = transformers.AutoModelForImageClassification.from_config(
             transformers.AutoConfig.for_model(
                 **select_architecture(config, options.image_size),
