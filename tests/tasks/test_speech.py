@@ -152,6 +152,15 @@ def test_export_transcribes_as_the_word_error_rate_says(tmp_path, options):
     assert tokens.tolist() == dataset.load_batch(np.arange(1))["tokens"].tolist()
 
 
+def test_transcripts_of_one_batch_end_separately(tmp_path):
+    write_tone(tmp_path / "training/b.wav", 3000, seconds=29).with_suffix(".txt").write_text("X")
+    runner, weights, dataset = import_speech(
+        tmp_path, language="de", trainable_modules=["*.decoder"]
+    )
+    weights = train_weights(runner, weights, dataset, 80, learning_rate=0.01)
+    assert measure_quality(runner, weights, dataset, np.array([0, 1, 0]))[1]["word_error_rate"] == 0
+
+
 def test_cached_encoder_gives_equal_weights(tmp_path):
     runner, weights, dataset = import_speech(tmp_path)
     expected = train_weights(runner, weights, dataset, 2)
