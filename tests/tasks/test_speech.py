@@ -4,7 +4,8 @@ import av
 import numpy as np
 import pytest
 
-from mirelay.tasks.quality import measure_quality
+from mirelay.cli.network.text import _format_quality
+from mirelay.operator.initial_training import InitialTrainer
 from mirelay.tasks.speech.audio import decode_audio
 from mirelay.tasks.task import TaskError
 from tests.tasks.backbone_models import import_library
@@ -134,7 +135,9 @@ def test_export_transcribes_as_the_word_error_rate_says(tmp_path, options):
     runner, initial, dataset = import_speech(tmp_path, language="de", **options)
 
     def measure_error_rate(weights, dataset):
-        return measure_quality(runner, weights, dataset, np.arange(1))[1]["word_error_rate"]
+        return (
+            InitialTrainer(runner, None, dataset, dataset).evaluate_weights(weights).word_error_rate
+        )
 
     assert measure_error_rate(initial, dataset) >= 1
     weights = train_weights(runner, initial, dataset, 80, learning_rate=0.01)
@@ -158,7 +161,8 @@ def test_transcripts_of_one_batch_end_separately(tmp_path):
         tmp_path, language="de", trainable_modules=["*.decoder"]
     )
     weights = train_weights(runner, weights, dataset, 80, learning_rate=0.01)
-    assert measure_quality(runner, weights, dataset, np.array([0, 1, 0]))[1]["word_error_rate"] == 0
+    quality = InitialTrainer(runner, None, dataset, dataset).evaluate_weights(weights)
+    assert _format_quality(quality).endswith("word error rate 0.0%")
 
 
 def test_cached_encoder_gives_equal_weights(tmp_path):

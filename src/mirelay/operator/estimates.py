@@ -12,6 +12,7 @@ class Quality(Message, frozen=True):
 
     loss: float
     accuracy: float | None  # None if the task defines no accuracy.
+    word_error_rate: float | None = None
 
 
 class TrainingSummary(Message, frozen=True):

@@ -34,8 +34,10 @@ class InitialTrainer:
         """Every call reads the same sample of `secret_data`."""
         count = min(len(self.secret_data), _EVALUATION_EXAMPLE_COUNT)
         indices = np.random.default_rng(0).choice(len(self.secret_data), count, replace=False)
-        loss, metrics = measure_quality(self.runner, weights, self.secret_data, indices)
-        return Quality(loss, metrics.get("accuracy"))
+        loss, metrics = measure_quality(
+            self.runner, weights, self.secret_data, indices, allows_slow_metrics=True
+        )
+        return Quality(loss, metrics.get("accuracy"), metrics.get("word_error_rate"))
 
     def train_weights(
         self,

@@ -10,10 +10,16 @@ from mirelay.weights.model_weights import Weights
 
 
 def measure_quality(
-    runner: ModelRunner, weights: Weights, dataset: Dataset, indices: Indices
+    runner: ModelRunner,
+    weights: Weights,
+    dataset: Dataset,
+    indices: Indices,
+    *,
+    allows_slow_metrics: bool = False,
 ) -> tuple[float, dict[str, float]]:
     """Return the mean loss, and the mean of each metric that the task defines."""
-    if not isinstance(task := runner.task, MetricTask):
+    is_skipped = getattr(runner.task, "has_slow_metrics", False) and not allows_slow_metrics
+    if is_skipped or not isinstance(task := runner.task, MetricTask):
         return float(runner.compute_losses(weights, dataset, indices).mean()), {}
     generator = torch.Generator().manual_seed(0)
     results = runner.map_batches(

@@ -68,7 +68,9 @@ def _format_prediction(value: Prediction, format_spec: str) -> str:
 
 def _format_quality(quality: Quality) -> str:
     accuracy = "" if quality.accuracy is None else f" and accuracy {quality.accuracy:.1%}"
-    return f"loss {quality.loss:.4g}{accuracy}"
+    rate = quality.word_error_rate
+    error_rate = "" if rate is None else f" and word error rate {rate:.1%}"
+    return f"loss {quality.loss:.4g}{accuracy}{error_rate}"
 
 
 def format_estimate(estimate: DailyEstimate, pool_funding: int) -> Iterator[str]:
