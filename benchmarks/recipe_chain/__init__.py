@@ -1,0 +1,1 @@
+"""Compares recipes and gates in offline chains on pretrained models. See README.md."""

@@ -1,0 +1,1 @@
+"""The proposed recipe and gate. They import only each other and `mirelay`, so they can move."""
