@@ -1,6 +1,5 @@
 """Caches the activations of a pretrained model's frozen layers on a real dataset."""
 
-import gzip
 from pathlib import Path
 
 import click
@@ -24,14 +23,6 @@ def read_photo_directory(directory):
     paths = sorted(path for path in directory.rglob("*") if path.suffix in (".jpg", ".png"))
     images = np.stack([np.asarray(Image.open(path).convert("RGB")) for path in paths])
     return images, np.unique([path.parent.name for path in paths], return_inverse=True)[1]
-
-
-def read_idx_directory(directory):
-    images, labels = (
-        np.frombuffer(gzip.decompress((directory / name).read_bytes()), np.uint8, offset=offset)
-        for name, offset in (("train-images-idx3-ubyte.gz", 16), ("train-labels-idx1-ubyte.gz", 8))
-    )
-    return images.reshape(-1, 28, 28, 1).repeat(3, axis=3), labels.astype(np.int64)
 
 
 @torch.no_grad()
@@ -109,7 +100,7 @@ def prepare_text(directory, output_path):
 
 
 @click.command(help=__doc__)
-@click.argument("kind", type=click.Choice(["photos", "idx", "text"]))
+@click.argument("kind", type=click.Choice(["photos", "text"]))
 @click.argument("directory", type=click.Path(exists=True, file_okay=False, path_type=Path))
 @click.argument("output_path", type=Path)
 def prepare_workload(kind, directory, output_path):
@@ -117,8 +108,7 @@ def prepare_workload(kind, directory, output_path):
     if kind == "text":
         prepare_text(directory, output_path)
     else:
-        read_images = read_photo_directory if kind == "photos" else read_idx_directory
-        prepare_photos(*read_images(directory), output_path)
+        prepare_photos(*read_photo_directory(directory), output_path)
 
 
 if __name__ == "__main__":
