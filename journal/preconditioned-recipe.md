@@ -46,7 +46,7 @@ CIFAR-100, seed 1, rate 4, no gate. Sizes assume 2 bytes per value, although the
 
 | Form | MB | Seconds for all measurements; training | Depth 1 | Depth 4 | Depth 8 |
 |---|---|---|---|---|---|
-| Full | 13.0 | 14; 63 | 69.0 | 68.8 | |
+| Full | 13.0 | 14; 63 | 69.0 | 68.8 | 69.1 |
 | Blocks of 128 | 1.9 | 5; 56 | 67.9 | 67.4 | |
 | **Rank 128** | 3.8 | 8; 72 | 68.2 | 68.5 | 68.2 |
 | Rank 32 | 0.9 | 6; 53 | 67.2 | 66.7 | |
