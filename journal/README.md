@@ -6,8 +6,8 @@ describes the code of its time. [docs/](../docs) describes the present, and has 
 
 ## Bugs
 
-Each `bug-F*.md` file has one bug: who found it, how it showed, its cause, the fix, what failed on the way, the cost, and its test.
-Numbers below 200 were found in commit 6b06b76, and the others during or after their fixes. The [known issues](../README.md#known-issues)
+Each `bug-*.md` file has one bug, or a few related ones: who found it, how it showed, its cause, the fix, what failed on the way, the cost, and its test.
+Numbers below 200 were found in commit 6b06b76, and the others during or after their fixes. `U` numbers were found in 2ed6c393, and those from 1001 after it. The [known issues](../docs/known-issues.md)
 list the open ones. [Fault schedules](fault-schedules.md) describes what the simulators had missed, and [the final runs](final-runs.md) has each long test's results.
 [Suspected bugs](suspected-bugs.md) has the outcome of each suspicion, contradiction in the manual and weakened check.
 
@@ -26,6 +26,7 @@ list the open ones. [Fault schedules](fault-schedules.md) describes what the sim
 - [Mirrors](mirrors.md): untrusted mirrors, and verifying an archive.
 - [Stored formats](stored-formats.md): the archive that every later release must open.
 - [The ledger format](ledger-format.md): stored bytes, rules versions, and the frozen first format.
+- [Retired rules](retired-rules.md): the automatic upgrade, and what `ledger verify` loses.
 - [Lost requests](lost-requests.md): verdicts and vouchers that a restore made replayable.
 - [Checkpoints](checkpoints.md): telling a restored history from a lagging replica.
 - [Message admission](message-admission.md): ambiguous JSON, small-order keys and route roles.
@@ -39,6 +40,9 @@ list the open ones. [Fault schedules](fault-schedules.md) describes what the sim
 
 ## Turns and handoffs
 
+- [Slots](slots.md): why holders and fees ended, and twelve rules for admission.
+- [Slots under attack](slots-under-attack.md): stallers, slow links and faults on real processes.
+- [The contributor under slots](contributor-under-slots.md): changes in the data, memory, and F1100 to F1106.
 - [The overlapped relay](overlapped-relay.md): due times, calls under hostile tickets, and the single fee.
 - [The contributor's core](contributor-core.md): a state machine, and the wrong charges that simulating it found.
 - [Fees](fees.md): their cap, acknowledged replies, and admission by latency.
@@ -57,6 +61,10 @@ list the open ones. [Fault schedules](fault-schedules.md) describes what the sim
 
 ## Checks and pay
 
+- [A preconditioned recipe](preconditioned-recipe.md): one pass against today's recipe and pooled training.
+- [Rate steering](rate-steering.md): validators steer the learning rate by the secret loss.
+- [A bounded gate](bounded-gate.md): a cap and one slope test against today's gate, with pay.
+- [Recipe integration](recipe-integration.md): the plan for moving those three into the product.
 - [The validation rule](validation-rule.md): cached outputs against the repaired slope test.
 - [Evaluating the rule](gate-evaluation.md): cheaters tuned against it, on seven tasks.
 - [Reused data](reused-data.md): an adaptive limit for copies, pay for overfitting, and a held-out task that failed.
@@ -133,6 +141,7 @@ list the open ones. [Fault schedules](fault-schedules.md) describes what the sim
 - [The design reviews](design-review.md): what was restructured, and what was left.
 - [User journeys](user-journeys.md): the product, used from the manual alone.
 - [The manual](manual.md), [reference details](reference-details.md): what the docs leave out.
+- [The baseline of 0.4.0](round-baseline.md): its commit, and its figures on real data.
 - [The baseline](baseline.md): the first complete relay, with its [report](baseline-report.json).
 - [Validation at full size](full-size-validation.md): validators and replicas at 200M parameters.
 - [The full-size run](full-size-run.md): the target workload on separate machines, with the reports of the [first](full-size-report.json) and the [overlapped](full-size-overlapped-report.json) relay.
