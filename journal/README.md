@@ -85,6 +85,8 @@ list the open ones. [Fault schedules](fault-schedules.md) describes what the sim
 
 ## Tasks
 
+- [Chat and speech](chat-and-speech.md): two built-in tasks on one layer for pretrained models.
+- [Frozen blobs](frozen-blobs.md): the plan for taking frozen weights out of each version.
 - [The image task](synthetic-task.md): synthetic data that keeps a model learning.
 - [The token task](second-task.md): a second architecture, loss and optimizer for the gate.
 - [The photo tasks](photo-tasks.md): recipes, the index, and data from other distributions.
