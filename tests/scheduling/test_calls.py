@@ -1,4 +1,3 @@
-import pytest
 
 from mirelay.protocol import commands
 from mirelay.protocol.api import DRAW_SIZE, QueueState

@@ -78,6 +78,15 @@ class Connection(SSLProtocol):
         start_time = max(self._data_time, self._next_request_time)
         return self._table.queues.is_overdue(self._select_queue(), start_time)
 
+    def resume_writing(self) -> None:
+        """If a write fails within this call, asyncio closes the socket twice and logs an error."""
+        self._ssl_writing_paused = False
+        self._loop.call_soon(self._write_buffered_data)
+
+    def _write_buffered_data(self) -> None:
+        if not self._is_socket_closed:
+            self._process_outgoing()  # type: ignore[attr-defined]
+
     def should_shed_read(self) -> bool:
         """A refusal costs as much TLS and HTTP as an answer. It only makes its client back off."""
         return self.is_overloaded and next(self._table.late_read_counter) % _SHED_INTERVAL == 0
