@@ -3,7 +3,7 @@
 import asyncio
 import socket
 import ssl
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 from mirelay.replica.serving.connections import Connection
 from tests.support.waiting import wait_until
@@ -23,7 +23,7 @@ async def test_reset_after_the_buffer_has_drained_closes_the_socket_once():
     with client_socket:
         transport.write(response)
         connection._outgoing.write(b"further TLS records")
-        await wait_until(lambda: server_socket.fileno() < 0)
+        await wait_until(AsyncMock(side_effect=lambda: server_socket.fileno() < 0))
         await asyncio.sleep(0)
     assert send.call_count == 3
     exception_handler.assert_not_called()
