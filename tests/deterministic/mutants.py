@@ -229,9 +229,9 @@ def upgrade_without_majority():
     return [patch.object(RulesSupport, "has_majority_support", lambda self, rules_version: True)]
 
 
-def keep_missed_slots_exclusive():
-    """A staller then makes the members behind it miss their slots."""
-    return [patch.object(slots.SlotTable, "has_missed_slot", lambda self, turn_id: False)]
+def end_slots_immediately():
+    """Faster members then overtake a ready honest one."""
+    return [patch.object(slots.SlotTable, "_has_slot_elapsed", lambda self, turn_id: True)]
 
 
 def snapshot_inventory_names():
@@ -350,7 +350,7 @@ MUTANTS = {
         skip_step_after_rebase,
         ignore_pipeline_depth,
         upgrade_without_majority,
-        keep_missed_slots_exclusive,
+        end_slots_immediately,
         keep_released_blobs,
         ignore_peer_releases,
         release_every_name,

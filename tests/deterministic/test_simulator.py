@@ -44,7 +44,7 @@ EXPECTED_VIOLATIONS = {
     "skip_step_after_rebase": "untrained_parent",
     "ignore_pipeline_depth": "wrong_transition",
     "upgrade_without_majority": "early_upgrade",
-    "keep_missed_slots_exclusive": "starvation",
+    "end_slots_immediately": "starvation",
     "keep_released_blobs": "no_progress",
     "ignore_peer_releases": "no_progress",
     "release_every_name": "collected_blob",
@@ -58,7 +58,7 @@ EXPECTED_VIOLATIONS = {
 }
 MUTANT_SCHEDULES = {
     "upgrade_without_majority": "rules_upgrade",
-    "keep_missed_slots_exclusive": "hostile_members",
+    "end_slots_immediately": "hostile_members",
 }
 # Tried first, only for speed. `python -m tests.deterministic.first_seeds` rewrites the file.
 FIRST_SEEDS_PATH = Path(__file__).with_name("first_seeds.json")
