@@ -32,6 +32,7 @@ SENIOR_READINESS = "senior-readiness"
 TOGGLED_READINESS = "toggled-readiness"
 SLOW_UPLOAD = "slow-upload"
 FAST_MEMBER = "fast-member"
+DELAYING_MEMBER = "delaying-member"
 SLOW_LINK = "slow-link"
 ACCOUNT_GROUP = "account-group"
 COLLUDING_PAIR = "colluding-pair"
@@ -49,6 +50,7 @@ TRAINING_BEHAVIORS = (
     SELF_CHALLENGE,
     SLOW_LINK,
     FAST_MEMBER,
+    DELAYING_MEMBER,
 )
 PROTOCOL_BEHAVIORS = (
     *TRAINING_BEHAVIORS,

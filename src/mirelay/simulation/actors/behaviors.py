@@ -25,6 +25,7 @@ _CONTRIBUTOR_TYPES: dict[str, type[Contributor]] = {
     scenario.TOGGLED_READINESS: idlers.TogglingStaller,
     scenario.SLOW_UPLOAD: idlers.SlowUploader,
     scenario.FAST_MEMBER: holders.FastMember,
+    scenario.DELAYING_MEMBER: holders.DelayingMember,
     scenario.STALL_AND_WITHDRAW: idlers.StallingHolder,
     scenario.REPEATED_WITHDRAWAL: idlers.WithdrawingHolder,
     scenario.SLOW_LINK: Contributor,

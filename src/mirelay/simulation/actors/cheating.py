@@ -1,5 +1,6 @@
 """The stock client, self-check included, with a strategy's weights in place of honest training."""
 
+import asyncio
 import dataclasses
 
 from mirelay.client.network_client import NetworkClient
@@ -14,6 +15,7 @@ from mirelay.simulation.strategies.strategy import Category, Strategy, StrategyC
 from mirelay.validation.calibration import adapt_calibration
 from mirelay.weights.model_weights import Weights
 
+_PERMISSION_SLOT_SHARE = 0.15  # A member has a quarter of a slot once it may submit.
 _STRATEGY_SLOT_SHARE = 0.25  # The upload takes the rest.
 
 
@@ -68,6 +70,7 @@ class StrategyContributor(ActorContributor):
 
     async def submit_result(self, turn: Turn, result: EncodedTurn) -> None:
         """Use the whole slot, which costs the chain the most."""
+        await asyncio.sleep(_PERMISSION_SLOT_SHARE * self._slot_ms / 1000)
         await self.wait_for_slot(LAST_MOMENT_SHARE * self._slot_ms)
         await super().submit_result(turn, result)
 

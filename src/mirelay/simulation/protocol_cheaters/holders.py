@@ -15,7 +15,11 @@ from mirelay.contributor.work import WorkOptions
 from mirelay.protocol.api import PresenceReply
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.records import Turn
-from mirelay.simulation.actors.contributor import ActorContributor, UntrainedContributor
+from mirelay.simulation.actors.contributor import (
+    LAST_MOMENT_SHARE,
+    ActorContributor,
+    UntrainedContributor,
+)
 from mirelay.simulation.history import HistoryWriter, LateSubmission
 
 
@@ -74,6 +78,15 @@ class FastMember(ActorContributor):
         return dataclasses.replace(
             budget, max_step_count=min(budget.max_step_count, MIN_STEP_COUNT)
         )
+
+
+class DelayingMember(FastMember):
+    """Submits at the end of an extended slot. Its turn is valid, so it counts as no failure."""
+
+    async def submit_result(self, turn: Turn, result: EncodedTurn) -> None:
+        terms = await self.client.get_parameters(turn.parameters_revision)
+        await self.wait_for_slot((LAST_MOMENT_SHARE + 1 / 2) * terms.slot_ms)
+        await super().submit_result(turn, result)
 
 
 class HalfEffortMember(Contributor):

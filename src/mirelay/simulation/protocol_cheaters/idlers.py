@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import random
 import signal
+from collections.abc import Callable
 from typing import ClassVar, NoReturn
 
 from msgspec.structs import replace
@@ -50,6 +51,17 @@ class IdleMember(UntrainedContributor):
     def compute_delay_s(self, turn: Turn, elapsed_ms: float) -> float:
         return (turn.assigned_ms + elapsed_ms - self.estimate_time_ms()) / 1000
 
+    async def wait_for_gate(self, is_suitable: Callable[[set[int]], bool]) -> None:
+        """Return while a submission awaits the gate, and the turn ids in training are suitable."""
+        while True:
+            turns, next_index = (await self.client.get_status()).open_turns, self.client.index + 1
+            training_ids = {item.turn_id for item in turns if item.state is TurnState.TRAINING}
+            if is_suitable(training_ids) and any(
+                item.state is TurnState.SUBMITTED for item in turns
+            ):
+                return
+            await self.client.get_head(min_index=next_index)
+
     async def announce_readiness(self, turn: Turn, is_ready: bool = True) -> None:
         """Send a further poll, because the leader holds the current one."""
         if is_ready != (self._ready_turn_id == turn.turn_id):
@@ -61,10 +73,13 @@ class IdleMember(UntrainedContributor):
 
 
 class UnreadyMember(IdleMember):
-    """Never becomes ready."""
+    """Is never ready for a slot. One claim during a gate, when none starts, renews its timeout."""
 
     async def stall_turn(self, turn: Turn, terms: Parameters) -> None:
-        pass
+        await asyncio.sleep(self.compute_delay_s(turn, terms.turn_timeout_ms - 2 * terms.slot_ms))
+        await self.wait_for_gate(lambda training_ids: True)
+        for is_ready in (True, False):
+            await self.announce_readiness(turn, is_ready)
 
 
 class SeniorStaller(IdleMember):
@@ -84,13 +99,9 @@ class SeniorStaller(IdleMember):
         self._spent_turn_ids.add(turn.turn_id)
 
     async def postpone_claim(self, turn: Turn, terms: Parameters) -> None:
-        while True:
-            turns, next_index = (await self.client.get_status()).open_turns, self.client.index + 1
-            training_ids = {item.turn_id for item in turns if item.state is TurnState.TRAINING}
-            is_senior = min(training_ids - self._spent_turn_ids, default=0) == turn.turn_id
-            if is_senior and any(item.state is TurnState.SUBMITTED for item in turns):
-                return
-            await self.client.get_head(min_index=next_index)
+        await self.wait_for_gate(
+            lambda ids: min(ids - self._spent_turn_ids, default=0) == turn.turn_id
+        )
 
 
 class TogglingStaller(SeniorStaller):
