@@ -163,7 +163,7 @@ class LedgerChecker:
                 self._turns[turn_id] = event | turn | {"challenge_count": 0}
                 self._pending_ids.append(turn_id)
                 depth = self._terms["pipeline_depth"]
-                has_room = len(self._pending_ids) <= (5 * depth if depth > 1 else 1)
+                has_room = len(self._pending_ids) <= (8 * depth if depth > 1 else 1)
                 self._check("the members are limited", has_room, event)
                 transfers = self._expected_transfers
                 transfers[event["account_id"], f"deposit:{turn_id}"] += self._terms["deposit"]

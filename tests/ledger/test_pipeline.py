@@ -79,7 +79,8 @@ def test_audit_backlog_limits_submissions(driver):
 
 
 def test_member_count_is_bounded(driver):
-    for _ in range(15):
+    driver.send(OPERATOR, commands.FundPool(10_000))
+    for _ in range(27):
         driver.start_turn(driver.add_account())
     assert get_refusal_code(driver.assign_turn(driver.add_account())) is ErrorCode.STATE_CONFLICT
 

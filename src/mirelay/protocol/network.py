@@ -63,7 +63,7 @@ class Parameters(Message, frozen=True, kw_only=True):
     @property
     def max_member_count(self) -> int:
         """The limit on pending turns. It leaves room for members that will never submit."""
-        return 1 if self.pipeline_depth == 1 else 5 * self.pipeline_depth
+        return 1 if self.pipeline_depth == 1 else 8 * self.pipeline_depth
 
     @property
     def call_count(self) -> int:

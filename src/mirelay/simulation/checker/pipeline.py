@@ -60,7 +60,7 @@ def check_transitions(ledger: LedgerView, history: History) -> Iterator[str]:
             yield f"turns {submitted_ids} await the gate at the same time"
         if trigger == "turn_assigned":
             depth = ledger.get_terms(turn_id)["pipeline_depth"]
-            if len(pending_ids) > (1 if depth == 1 else 5 * depth):
+            if len(pending_ids) > (1 if depth == 1 else 8 * depth):
                 yield f"turns {sorted(pending_ids)} are pending with pipeline_depth={depth}"
 
 
