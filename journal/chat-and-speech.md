@@ -61,3 +61,28 @@ can name other files. A table's row can only select a file that the scan returne
 
 My first reader never unquoted TSV, because Common Voice has unbalanced quotation marks. Generated variants of a table showed that it then kept half
 of a spreadsheet's quoted cell with a line break. TSV is now unquoted if that is valid and merges no rows.
+
+## Measurements
+
+All are from a shared Xeon with bfloat16 instructions, whose cores other work also used, so times are rough. A busy process ran beside the benchmark.
+
+`benchmarks/frozen_prefix.py` gave these examples per second, on one thread in bfloat16, in alternating rounds. Whisper's third round timed out.
+The plain loop runs transformers with fused AdamW on the same layers.
+
+| | Plain loop | Uncached | Cached |
+|---|---|---|---|
+| SmolLM2-135M-Instruct | 4.4, 2.5, 3.0 | 3.9, 3.4, 4.6 | 5.6, 8.0, 8.7 |
+| Whisper-Tiny | 3.5, 2.7 | 2.9, 2.4 | 25.8, 20.0 |
+
+So the cache gains a factor of 7 for Whisper, but only 1.3 to 3.2 for SmolLM2, whose frozen output layer is as large as its trained blocks.
+Uncached Whisper is 11 to 17% slower than the plain loop, for an unknown reason.
+
+A real `chat` network had one replica, one validator and one contributor, without access to the hub. It used `turn_seconds = 40`, `step_count = 16`,
+`initial_training_seconds = 0` and depth 1. On two threads, `init` took 20 minutes and 5.3 GB. The contributor needed 2.7 GB, and her turn was
+paid. Loaded by transformers alone, the loss on 128 test conversations was 4.583 for the pretrained model, 3.501 for version 0 and 3.477 for the export.
+
+What went wrong:
+
+- `init` refused Whisper on spoken digits after 17 minutes, because most warm-up turns had no measurable benefit. 128 recordings had already reached a loss of 0.025.
+- Its check of the secret data decoded 1,024 recordings for minutes, and discarded the word error rate. Only the training of version 0 computes that now.
+- While other processes shared their cores, two runs of `init` stayed at 0% for 15 minutes. I suspect OpenMP's busy waiting.
