@@ -83,6 +83,6 @@ paid. Loaded by transformers alone, the loss on 128 test conversations was 4.583
 
 What went wrong:
 
-- `init` refused Whisper on spoken digits after 17 minutes, because most warm-up turns had no measurable benefit. 128 recordings had already reached a loss of 0.025.
+- `init` refused both networks with the real Whisper-Tiny ([F1060](bug-F1060-whisper-calibration.md)).
 - Its check of the secret data decoded 1,024 recordings for minutes, and discarded the word error rate. Only the training of version 0 computes that now.
 - While other processes shared their cores, two runs of `init` stayed at 0% for 15 minutes. I suspect OpenMP's busy waiting.
