@@ -64,22 +64,25 @@ of a spreadsheet's quoted cell with a line break. TSV is now unquoted if that is
 
 ## Measurements
 
-All are from a shared Xeon with bfloat16 instructions, whose cores other work also used, so times are rough. A busy process ran beside the benchmark.
+All are from a shared Xeon with bfloat16 instructions, whose cores other work also used, so times are rough.
 
-`benchmarks/frozen_prefix.py` gave these examples per second, on one thread in bfloat16, in alternating rounds. Whisper's third round timed out.
+`benchmarks/frozen_prefix.py` gave these examples per second, on one thread in bfloat16, in alternating rounds.
 The plain loop runs transformers with fused AdamW on the same layers.
 
 | | Plain loop | Uncached | Cached |
 |---|---|---|---|
-| SmolLM2-135M-Instruct | 4.4, 2.5, 3.0 | 3.9, 3.4, 4.6 | 5.6, 8.0, 8.7 |
-| Whisper-Tiny | 3.5, 2.7 | 2.9, 2.4 | 25.8, 20.0 |
+| SmolLM2-135M-Instruct | 4.7, 4.8, 5.6 | 5.8, 5.2, 5.5 | 9.9, 10.9, 8.5 |
+| Whisper-Tiny | 4.3, 3.8, 3.9 | 4.3, 4.2, 5.2 | 20.7, 20.8, 25.8 |
+| SmolLM2, first run, beside a busy process | 4.4, 2.5, 3.0 | 3.9, 3.4, 4.6 | 5.6, 8.0, 8.7 |
+| Whisper, likewise, until its timeout | 3.5, 2.7 | 2.9, 2.4 | 25.8, 20.0 |
 
-So the cache gains a factor of 7 for Whisper, but only 1.3 to 3.2 for SmolLM2, whose frozen output layer is as large as its trained blocks.
-Uncached Whisper is 11 to 17% slower than the plain loop, for an unknown reason.
+So the cache gains a factor of 4.8 to 6.6 for Whisper, but only 1.5 to 2.3 for SmolLM2, whose frozen output layer is as large as its trained blocks.
 
 A real `chat` network had one replica, one validator and one contributor, without access to the hub. It used `turn_seconds = 40`, `step_count = 16`,
 `initial_training_seconds = 0` and depth 1. On two threads, `init` took 20 minutes and 5.3 GB. The contributor needed 2.7 GB, and her turn was
 paid. Loaded by transformers alone, the loss on 128 test conversations was 4.583 for the pretrained model, 3.501 for version 0 and 3.477 for the export.
+
+`speech` ran through the same commands only with a tiny random Whisper. Its turn was accepted and settled as `paid`, without a reward.
 
 What went wrong:
 
