@@ -98,7 +98,7 @@ The stallers were strengthened first, since the scheduler had gained two things 
   14.7 s instead of 8. It left **74%**, 78% and **71%**, and in the first run the 5 K memberships were full 15% of the time. With a limit of 8 K, it left 82% on seed 6.
 - **The extension.** `delaying-member` submits a valid turn after 1.4 slots, which counts as no failure. With 32 such turns, 60 versions took 78 s,
   against 62 s with `fast-member`. It dropped no honest turn.
-- **The short interval misses both targets in some runs.** `replay` left **64%**, `toggled-readiness` **73%**, and `vanish` **82%** and **84%**.
+- **The short interval misses both targets in some runs.** `replay` left **63%**, `toggled-readiness` **73%**, and `vanish` **82%** and **84%**.
   Their median gate took 0.21 to 0.26 s, against 0.11 s in the honest run and 0.10 to 0.13 s in their repetitions that passed. That suggests a shortage of
   cores, which the scripted accounts share with the network, but no run isolated it. The gate also refused 6, 2, 4 and 0 honest turns in them.
 - **Refusals cost linear time.** That is the cause of `replay`'s gap of 7.4 s: eleven senior members submitted in a row, and each used a gate.
