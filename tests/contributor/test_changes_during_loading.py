@@ -7,6 +7,7 @@ from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
+from msgspec import UNSET
 
 from mirelay.contributor import data_stamps
 from mirelay.contributor.state import StateDirectory
@@ -39,7 +40,7 @@ def create_worker(tmp_path, monkeypatch):
     def create_worker(task_name):
         client, options_json = AsyncMock(), json.dumps(TASK_OPTIONS[task_name])
         client.get_genesis.return_value.task = SimpleNamespace(
-            name=task_name, options_json=options_json
+            name=task_name, options_json=options_json, processor=UNSET
         )
         (directory := tmp_path / "data").mkdir()
         paths = [write_file(directory, task_name, seed) for seed in range(4)]

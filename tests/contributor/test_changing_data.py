@@ -9,6 +9,7 @@ from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
+from msgspec import UNSET
 
 from mirelay.cli.sessions import Session
 from mirelay.contributor import data_stamps
@@ -32,7 +33,7 @@ def create_worker(tmp_path, monkeypatch):
     monkeypatch.setattr("mirelay.contributor.trainer.Trainer.warm_up", lambda *_: None)
     client = AsyncMock()
     options_json = json.dumps({"preset": "micro", "class_names": ["cat", "dog", "trash"]})
-    task = SimpleNamespace(name="photo-classes", options_json=options_json)
+    task = SimpleNamespace(name="photo-classes", options_json=options_json, processor=UNSET)
     client.get_genesis.return_value = SimpleNamespace(task=task)
     device = SimpleNamespace(directory=StateDirectory(tmp_path))
     return lambda root: Worker(client, device, WorkOptions(data_path=root))

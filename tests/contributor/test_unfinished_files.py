@@ -4,6 +4,7 @@ import asyncio
 from types import SimpleNamespace
 
 import pytest
+from msgspec import UNSET
 
 from mirelay.contributor import data_stamps
 from mirelay.tasks.task import TaskError
@@ -12,7 +13,7 @@ from tests.contributor.scripted import ScriptedContributor
 
 create_worker = test_changes_during_loading.create_worker
 
-CUSTOM_TASK = SimpleNamespace(name="regression")
+CUSTOM_TASK = SimpleNamespace(name="regression", processor=UNSET)
 CHARACTER = "é".encode()
 TIMEOUT_S = 60
 

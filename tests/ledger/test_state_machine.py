@@ -153,10 +153,11 @@ class LedgerMachine(RuleBasedStateMachine):
 
     @rule(keys=st.permutations(CONTRIBUTORS))
     def challenge_head(self, keys):
-        """Single steps rarely reach several members or a rejection."""
+        """Single steps rarely reach several members, a rejection or a refusal."""
         for key in keys[:3]:
             self.driver.assign_turn(key)
         self.finish_newest_pending_turn(keys[0], GateDecision.REJECT)
+        self.finish_newest_pending_turn(keys[2], GateDecision.REFUSE)
         self.finish_newest_pending_turn(keys[1], GateDecision.ACCEPT)
 
     @requires_turn

@@ -1,4 +1,3 @@
-
 from mirelay.protocol import commands
 from mirelay.protocol.api import DRAW_SIZE, QueueState
 from tests.deterministic.network_definition import OPERATOR_KEY

@@ -1,3 +1,6 @@
+import subprocess
+import sys
+
 import pytest
 
 from mirelay.simulation.history import AccountCreated, History, HistoryError, HistoryWriter
@@ -35,3 +38,16 @@ def test_damaged_file_is_an_error(tmp_path, old, new, message):
 def test_empty_directory_is_an_error(tmp_path):
     with pytest.raises(HistoryError, match="no history files"):
         History.load(tmp_path)
+
+
+def test_history_of_a_process_that_starts_on_a_full_disk_is_written(tmp_path):
+    code = """
+import pathlib, resource, sys
+from mirelay.simulation.history import HistoryWriter
+resource.setrlimit(resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+HistoryWriter(pathlib.Path(sys.argv[1]), "validator", is_piped=True).close()
+"""
+    # The writing child inherits the captured standard error, so this waits for it too.
+    subprocess.run([sys.executable, "-c", code, tmp_path], check=True, capture_output=True)
+    (path,) = tmp_path.iterdir()
+    assert "format_version" in path.read_text()

@@ -123,6 +123,7 @@ async def test_photos_recorded_by_thumbnail_hash_stay_used(tmp_path, monkeypatch
         "trainer.ModelRunner": lambda task: SimpleNamespace(task=task),
         "work.MIN_EXAMPLE_COUNT": 1,
         "trainer.Trainer.warm_up": lambda *_: None,
+        "worker.fetch_task": AsyncMock(),
         "worker.find_trusted_task_file": lambda *_: None,
     }.items():
         monkeypatch.setattr(f"mirelay.contributor.{name}", replacement)

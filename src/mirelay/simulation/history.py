@@ -253,7 +253,8 @@ _DECODER = msgspec.json.Decoder(
 
 def open_pipe(file: IO[Any]) -> IO[bytes]:
     """A child writes `file`, so that the file size limit of a `full_disk` fault does not apply."""
-    return cast(IO[bytes], subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=file).stdin)
+    command = ["sh", "-c", "ulimit -S -f unlimited; exec cat"]  # The fault may already be active.
+    return cast(IO[bytes], subprocess.Popen(command, stdin=subprocess.PIPE, stdout=file).stdin)
 
 
 class HistoryWriter:

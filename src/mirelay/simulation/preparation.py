@@ -164,9 +164,9 @@ def prepare_inputs(
             save_initial_model(model, model_directory)
     if model_directory is not None and scenario.dataset is not None:
         _pin_training_data(model_directory, training_data.compute_fingerprint(), is_saved)
-    # A shard covers every turn at the calibrated speed, and its share of them at the highest.
+    # A shard covers every turn at the calibrated speed, and twice its share at the highest.
     shared_step_count = math.ceil(
-        model.calibration.max_step_count / scenario.population.honest_count
+        2 * model.calibration.max_step_count / scenario.population.honest_count
     )
     step_count = max(model.calibration.step_count, shared_step_count)
     turn_example_count = runner.count_required_examples(step_count)

@@ -190,7 +190,7 @@ async def test_holder_keeps_priority_beside_any_number_of_calls(network):
 
     with contextlib.ExitStack() as stack:
         connections = []
-        for account_id in (holder.key.public_key, *(f"{index:064x}" for index in range(128))):
+        for account_id in (holder.key.public_key, *(f"{index:064x}" for index in range(256))):
             connections.append(stack.enter_context(await endpoint.connect()))
             await prove_priority(connections[-1], account_id)
         outcomes = [(await connections[index].exchange(download)).outcome for index in (0, 1, -1)]
