@@ -15,7 +15,7 @@ with 1% for drift. A delay only lowers the bound, so it causes no false alarm. T
 - It now deletes its own uncommitted proposals. Deleting every uncommitted entry was rejected, because a suspension of most machines could then lose committed ones.
 - A follower stores entries only within 1 s of a message whose clock met the bound. Requiring that of each message was rejected, because a batch on a slow link is always late.
 - **That rule stopped a follower whose messages became over 2 s late (F1001),** for 100 times the excess. An unchanged test of the lag monitor found it. Adding the last message's delay to the
-  tolerance was unsafe: it hid a restore in 1 of 400 seeds (9264). A late message now counts if it advances the clock and follows a confirmed one within 1 s. After a sudden delay, the follower still stores committed entries, which a restored leader cannot have replaced. The table precedes this change. With it, 1 of 3,000 seeds fails (11751), as it does without: a restored leader's delayed message reached a peer that had restarted, which is F1031.
+  tolerance was unsafe: it hid a restore in 1 of 400 seeds (9264). A late message now counts if it advances the clock and follows a confirmed one within 1 s. A review found that it must not vouch for other messages, or a long queue would cover a restore. After a sudden delay, the follower still stores committed entries, which a restored leader cannot have replaced. The table precedes this change. With it, 1 of 3,000 seeds fails (11751), as it does without: a restored leader's delayed message reached a peer that had restarted, which is F1031.
 
 | `--schedule memory_snapshot`, from seed 5000 | Failed seeds |
 |---|---|

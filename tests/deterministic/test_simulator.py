@@ -67,7 +67,7 @@ FIRST_SEEDS = json.loads(FIRST_SEEDS_PATH.read_bytes())
 
 def test_random_fault_schedules_keep_every_promise():
     coverage = Counter()
-    runs = [(seed, {}) for seed in range(120)]
+    runs = [(seed, {}) for seed in range(132)]
     # Two faults occur only during a planned stop's handover, which few mixed schedules reach.
     runs += [(seed, {"fault_name": "planned_stop"}) for seed in range(8)]
     # Only about one mixed schedule in 50 has a handover for each of the other two causes.

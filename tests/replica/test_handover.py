@@ -139,6 +139,7 @@ def test_slow_leader_assigns_turns():
     core = network.first_leader.process.core
     core._handover_policy._min_term_ms = 10**9
     network.first_leader.write_delay_ms = 800
+    network.run_for(2500)
     turn_count = len(turns := core.get_ledger().state.turns)
     network.run_until(lambda: len(turns) >= turn_count + 3)
     assert network.count_elections() == 0

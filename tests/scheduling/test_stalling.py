@@ -13,13 +13,13 @@ def create_harness(account_count, **parameters):
     return Harness(account_count, turn_duration_ms=3000, **parameters)
 
 
-def test_hundred_devices_that_never_download_only_delay_the_start():
-    """Turns last up to an interval, because three people cannot fill the pipeline otherwise."""
-    workload = Workload({"honest": 3, "idle": 100}, training_range_ms=(45_000, 45_000))
+@pytest.mark.parametrize(("training_ms", "min_version"), [(45_000, 10), (180_000, 7)])
+def test_hundred_devices_that_never_download_only_delay_the_start(training_ms, min_version):
+    workload = Workload({"honest": 3, "idle": 100}, training_range_ms=(training_ms, training_ms))
     model = RelayModel(workload, seed=0)
     interval_ms = model.state.parameters.interval_ms
     model.run_until(16 * interval_ms)
-    assert model.state.head.version >= 10
+    assert model.state.head.version >= min_version
 
 
 @pytest.mark.parametrize(

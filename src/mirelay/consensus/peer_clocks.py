@@ -19,7 +19,9 @@ class PeerClocks:
         self._clock_id = clock_id
         self._peer_clock_ids: dict[int, int] = {}  # Of each peer's last message.
         self._samples: dict[int, tuple[int, int]] = {}  # By clock id: its time, and the local one.
-        self._confirmations: dict[int, tuple[int, int]] = {}  # Likewise, of the last confirmed one.
+        self._timely_ms: dict[int, int] = {}  # By clock id: when a message last met its bound.
+        # Like `_samples`, of the last message of an uninterrupted sequence since a timely one.
+        self._sequence_ends: dict[int, tuple[int, int]] = {}
 
     def create_clocks(self, peer_id: int, now_ms: int) -> Clocks:
         target = None
@@ -42,18 +44,22 @@ class PeerClocks:
         lag_ms = self._compute_min_time_ms(source.clock_id, now_ms) - source.time_ms
         if lag_ms < 0:
             self._samples[source.clock_id] = (source.time_ms, now_ms)
-        # A growing queue delays messages without the silence and the backward step of a restore.
-        if lag_ms <= _TOLERANCE_MS or (
-            self.is_confirmed(clocks, now_ms)
-            and source.time_ms > self._confirmations[source.clock_id][0]
-        ):
-            self._confirmations[source.clock_id] = (source.time_ms, now_ms)
+        if is_timely := lag_ms <= _TOLERANCE_MS:
+            self._timely_ms[source.clock_id] = now_ms
+        if is_timely or self._continues_sequence(source, now_ms):
+            self._sequence_ends[source.clock_id] = (source.time_ms, now_ms)
 
     def is_confirmed(self, clocks: Clocks | None, now_ms: int) -> bool:
         """Whether a checked message, or another recent one, excludes a rollback of its sender."""
         if clocks is None:
             return True
-        return now_ms - self._confirmations[clocks.source.clock_id][1] < _CONFIRMATION_MS
+        has_timely_message = now_ms - self._timely_ms[clocks.source.clock_id] < _CONFIRMATION_MS
+        return has_timely_message or self._continues_sequence(clocks.source, now_ms)
+
+    def _continues_sequence(self, source: ClockReading, now_ms: int) -> bool:
+        """A growing queue delays messages without a restore's silence and backward step."""
+        time_ms, received_ms = self._sequence_ends[source.clock_id]
+        return source.time_ms >= time_ms and now_ms - received_ms < _CONFIRMATION_MS
 
     def _compute_min_time_ms(self, clock_id: int, now_ms: int) -> int:
         time_ms, received_ms = self._samples[clock_id]
