@@ -14,7 +14,7 @@ From a plain copy of that commit, with the data of [docs/real-data.md](../docs/r
 pack of [real-workloads.md](real-workloads.md), so its split differs from that of earlier results.
 
 Each run had 8 of the 32 virtual cores of a Xeon with AMX. **The other 24 were busy** with builds and tests, at load averages
-of 12 to 41. Each figure is from one run. A claim of a speedup needs alternating runs of both commits, and not this table.
+of 12 to 140. Each figure is from one run. A claim of a speedup needs alternating runs of both commits, and not this table.
 
 `simulate` runs the ideal relay at the scenario's learning rate. `benchmarks.learning_speed` selects the best of six, so its
 progress efficiency is another quantity.
@@ -49,4 +49,24 @@ and pooled training 8. `--initial-model` and `--baselines` save 15 of those minu
 
 ## Runs on reserved cores
 
-Not yet recorded.
+| | `fine-tuning` | `masked-photos` | `text` |
+|---|---|---|---|
+| Steps of a calibrated turn | 27 | 40 | 83 |
+| Versions, and seconds | 203 in 296 | 239 in 426 | 61 in 88 |
+| Every collection offered | yes | yes | yes |
+| Versions an hour | 2,465 | 2,019 | 2,482 |
+| Paid honest people an hour | 1,797 | 1,977 | 2,482 |
+| Handoff gap: median, 95th percentile, maximum, s | 0.932, 1.85, 3.27 | 1.38, 1.85, 6.41 | 1.13, 1.31, 4.85 |
+| Final test loss, accuracy | 0.6446, 77.1% | 0.1776 | 1.6724, 55.1% |
+| The same, pooled | 0.4152, 86.1% | 0.1742 | 1.5125, 58.7% |
+| Pooled gap (pooled minus network) | -0.2294, +9.0 points | -0.0034 | -0.1599, +3.6 points |
+| Progress efficiency | 1.91 | 6.48 | 2.74 |
+| Honest turns, submissions | 205, 205 | 238, 238 | 61, 61 |
+| Honest refusals, fees, forfeits | 4, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| Cheaters' net credits | -158 | -172 | -50 |
+| Promise violations | 0 | 0 | 0 |
+
+- `masked-photos` exited with 1 after its report, through [F1081](bug-F1081-socket-closed-twice.md).
+- **`text` did not start as committed:** on this machine, its minimum turn needed 2,427 ms of the 2,250 that its deadline allowed. The table has a copy with the
+  `turn_timeout_ms = 13083` that the error advises. Tests shared its cores during the ideal relay and pooled training.
+- A repetition of `classification` was stopped to free the cores, so its first run stands.
