@@ -108,3 +108,18 @@ The fix of F601 relaxed two tests, and an independent reader judged their replac
 | `scenarios/faults.toml` | a6777f6 | **Failed:** a validator exited ([F976](bug-F976-evicted-base-ends-validator.md)). No promise was violated. Three honest turns paid a fee, for causes that were not examined. |
 
 The timeout of `resends_use_up_write_quota` is a race in that reproduction: its last request can meet a second delayed fsync. It recurred in 1 of 16 runs.
+
+## With slots
+
+| Test | Source | First result |
+|---|---|---|
+| `scenarios/faults.toml`, twice on overloaded cores | Early versions | **Stalled** at 233 and at 899 faults ([F1080, F1083](slots-under-attack.md#faults)) |
+| The same, on 8 cores | a56a1c01 | No violation and no honest credit lost, but **exit code 1**, for two defects of the harness (below) |
+| The same | c75af33e | No violation in 1,010 faults, no honest credit lost, exit code 0. Of 861 honest turns, 21 were refused and 49 dropped out. |
+| The deterministic simulator | e2e57005 | No failure in 20,000 seeds from 109000000, with 14,078 races across a leader change |
+| The independent check | e2e57005 | No violation, and every mutation detected. [Two earlier runs](promise-check.md) had failed. |
+
+One contributor used up its synthetic shard, which held exactly a quarter of all turns at the highest speed. Turns now reach that length, so shards hold twice as much. And a validator that
+started during a `full_disk` fault passed its file size limit to the child that writes its history. A second reader found that neither change weakens a fault.
+
+Without fees, `noise` no longer loses credits: 8 of its 19 turns passed the gate in both runs, and earned 8 and 10 credits in total (F68).

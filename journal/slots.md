@@ -74,3 +74,18 @@ And a slot lasts half as long again until four have failed within eight versions
 - A turn that an outage ends is `abandoned` like any dropout, so it gets no ticket back. A new leader grants two leases, which closes F906.
 - The session stays open while its result is encoded, because it may have to continue.
 - Verdicts no longer follow the order of turn ids. The validator's history of copies, the scale of pay and the report of gate timeouts had all assumed that.
+
+## On real data
+
+`scenarios/real/fine-tuning.toml` with seed 1, the same version 0 and the same reference runs. Each column is one run on 8 cores of a busy machine, so small differences mean nothing.
+
+| | [Baseline](round-baseline.md) | Slots (cba34303) |
+|---|---|---|
+| Accuracy; pooled training has 86.1% | 77.1% | 78.4% |
+| Paid honest people an hour | 1,797 | 1,785 |
+| Progress efficiency | 1.91 | **1.66** |
+| Median handoff | 0.93 s | 1.1 s |
+| Honest turns refused; overtaken | 4; 0 of 205 | 6; 4 of 212 |
+
+**276 of 484 uploads were wasted.** The ordinary 15% of failures already start slots early, and each further upload reveals a little more to the operator (F1106). A threshold
+that ordinary failures do not reach was not tried.
