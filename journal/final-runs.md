@@ -118,6 +118,7 @@ The timeout of `resends_use_up_write_quota` is a race in that reproduction: its 
 | The same | c75af33e | No violation in 1,010 faults, no honest credit lost, exit code 0. Of 861 honest turns, 21 were refused and 49 dropped out. |
 | The deterministic simulator | e2e57005 | No failure in 20,000 seeds from 109000000, with 14,078 races across a leader change |
 | The independent check | e2e57005 | No violation, and every mutation detected. [Two earlier runs](promise-check.md) had failed. |
+| The last two again | cba34303 | No failure in 20,000 seeds from 110000000, and no violation |
 
 One contributor used up its synthetic shard, which held exactly a quarter of all turns at the highest speed. Turns now reach that length, so shards hold twice as much. And a validator that
 started during a `full_disk` fault passed its file size limit to the child that writes its history. A second reader found that neither change weakens a fault.
