@@ -40,3 +40,11 @@ AdamW and a batch of 4, so that activations hide little. The values are its cumu
 | Shrinking and encoding again | 1.91 to 1.92 | 2.18 to 2.19 | 1.99 to 2.01 |
 
 The two moments of AdamW suggested 0.4 GB more. Probably the heap had retained their memory after the session's end anyway.
+
+## Gaps that a second reader found
+
+These are by reading, and are not fixed.
+
+- `test_temporary_file_of_the_loader_causes_no_reload_in_a_turn` was deleted. A custom loader that creates a lock file now reloads unchanged data in every turn, which is another trigger of F981.
+- The case `during_failed_load` was deleted. It is unconfirmed whether another test covers the withdrawal and the later recovery.
+- The remaining check of free disk space may have no test.
