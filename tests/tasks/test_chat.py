@@ -176,10 +176,10 @@ def test_cache_is_bounded_erased_and_specific_to_the_frozen_weights(tmp_path, mo
     cache, placeholder = runner.task.prefix_cache, runner.create_initial_weights(5)
     expected = runner.compute_mean_loss(placeholder, dataset)
     with monkeypatch.context() as patch:
-        patch.delattr("mirelay.tasks.chat.task.compute_block_output")
+        patch.delattr("mirelay.tasks.pretrained.prefix_cache.compute_output")
         assert runner.compute_mean_loss(placeholder, dataset) == expected
     cache.max_bytes = cache.byte_count
-    runner.task.load_dataset(tmp_path / "training.jsonl")
+    cache.clear_entries()
     assert cache.byte_count == 0
     runner.compute_mean_loss(weights, dataset)
     assert runner.compute_mean_loss(placeholder, dataset) == expected

@@ -1,20 +1,17 @@
 """Converts a causal language model's directory to the options and weights of `chat`."""
 
-import itertools
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
 import numpy as np
-import torch
 
 from mirelay.tasks.chat.conversations import format_conversation
-from mirelay.tasks.chat.task import ChatTask, compute_block_output, create_task, skip_blocks
+from mirelay.tasks.chat.task import ChatTask, create_task
 from mirelay.tasks.chat.template import DEFAULT_TEMPLATE, derive_separators, find_end_token_id
 from mirelay.tasks.pretrained.errors import report_library_errors
 from mirelay.tasks.pretrained.extras import import_extra
 from mirelay.tasks.pretrained.sources import ModelSource
-from mirelay.tasks.pretrained.tuning import configure_tuning, list_blocks
 from mirelay.tasks.random_state import GlobalRandomState
 from mirelay.tasks.sequences import conversion
 from mirelay.tasks.sequences.options import ChatOptions
@@ -41,7 +38,6 @@ def import_model(
         separators = fields["separators"] = derive_separators(tokenizer)
         position_count = getattr(model.config, "max_position_embeddings", None)
         fields["max_length"] = min(options.max_length, position_count or options.max_length)
-        fields["frozen_block_count"] = _count_separable_blocks(model, fields["trainable_modules"])
         _add_stop_token(model.generation_config, find_end_token_id(tokenizer, separators))
         write_processor(Path(fields["processor_file"]), tokenizer, model.generation_config)
         task = create_task(**fields)
@@ -68,24 +64,3 @@ def _add_stop_token(generation_config: Any, token_id: int) -> None:
     known_ids = [item for item in np.ravel(generation_config.eos_token_id) if item is not None]
     if token_id not in known_ids:
         generation_config.eos_token_id = [token_id, *map(int, known_ids)]
-
-
-def _count_separable_blocks(model: Any, trainable_modules: tuple[str, ...]) -> int:
-    """Count the leading frozen blocks, if one tensor is all that later layers need of them."""
-    configure_tuning(model, trainable_modules)
-    blocks = list(
-        itertools.takewhile(
-            lambda block: not any(item.requires_grad for item in block.parameters()),
-            list_blocks(model).values(),
-        )
-    )
-    if not blocks:
-        return 0
-    inputs = torch.arange(8).view(2, 4)
-    expected = model(inputs, use_cache=False).logits
-    try:
-        with skip_blocks(blocks, output := compute_block_output(model, blocks[-1], inputs)):
-            actual = model(inputs, use_cache=False).logits
-        return len(blocks) if not output.requires_grad and actual.equal(expected) else 0
-    except Exception:  # noqa: BLE001  Blocks may return tuples, or share keys and values.
-        return 0

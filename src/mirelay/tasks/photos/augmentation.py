@@ -1,5 +1,7 @@
 """Random changes of a photo that keep its class."""
 
+import zlib
+
 import torch
 from torch import Generator, Tensor
 
@@ -17,3 +19,13 @@ def augment_photos(images: Tensor, generator: Generator, is_strong: bool) -> Ten
     rows = rows + size * torch.arange(count)[:, None]
     pixel_indices = (size * rows[:, :, None] + columns[:, None]).flatten()
     return images.flatten(0, 2).index_select(0, pixel_indices).view_as(images)
+
+
+def select_views(images: Tensor, view_count: int, generator: Generator, is_strong: bool) -> Tensor:
+    """Draw one of `view_count` fixed variants of each image. The first is the image itself."""
+    views = []
+    indices = torch.randint(view_count, (len(images),), generator=generator).tolist()
+    for image, index in zip(images[:, None], indices, strict=True):
+        view_generator = Generator().manual_seed(zlib.crc32(image.cpu().numpy().tobytes(), index))
+        views.append(augment_photos(image, view_generator, is_strong) if index else image)
+    return torch.cat(views)

@@ -98,6 +98,11 @@ class PhotoClassOptions(PhotoOptions, frozen=True, kw_only=True):
     """Shell patterns for the names of the backbone's modules. The head is always trained."""
     lora_rank: LoraRank | None = None
     """Trains adapters on the layers of `trainable_modules`, instead of their weights."""
+    view_count: Annotated[int, Meta(ge=0, le=16)] = 0
+    """Fixed variants of a photo, which can be cached. With 0, each step draws a new one.
+
+    `network init` replaces the default with 1. It applies only if a backbone is partly frozen.
+    """
 
     def __post_init__(self) -> None:
         if self.backbone is None:

@@ -1,75 +1,147 @@
-"""Keeps the output of a model's frozen layers for each example (journal/chat-and-speech.md)."""
+"""Keeps the output of a model's frozen layers for each example (journal/prefix-cache.md)."""
 
+import json
+import os
+import shutil
+import sqlite3
+import tempfile
 import threading
 import weakref
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
+from pathlib import Path
 
 import torch
 from blake3 import blake3
 from torch import Tensor, nn
+from torch.nn.utils.rnn import pad_sequence
 
-from mirelay.tasks.available_memory import measure_available_memory_bytes
+from mirelay.tasks.pretrained.frozen_layers import compute_output, find_prefix, skip_modules
 from mirelay.weights.model_weights import Array, get_little_endian_bytes
 
-_MAX_BYTES = 3 << 30  # Whisper-Tiny needs 2.4 GB for 1,024 secret examples in float32.
-_MAX_MEMORY_SHARE = 0.125
+Rows = list[int] | slice
+
+_MAX_BYTES = 8 << 30
+_MAX_DISK_SHARE = 0.25  # Of the free space.
 
 
 class PrefixCache:
-    """It stays in the process's memory, because an entry reveals its example.
+    """An entry reveals its example, so it is in a file without a name, which ends with the process.
 
     A full cache evicts nothing: examples are read cyclically, so eviction would prevent every hit.
     """
 
     def __init__(self) -> None:
-        self.max_bytes = min(_MAX_BYTES, int(_MAX_MEMORY_SHARE * measure_available_memory_bytes()))
+        free_bytes = shutil.disk_usage(tempfile.gettempdir()).free
+        self.max_bytes = min(_MAX_BYTES, int(_MAX_DISK_SHARE * free_bytes))
         self.byte_count = 0
+        self.shared_path: Path | None = None
+        """Set before the first use, it lets offline runs on public data share their entries.
+
+        Off by default, because that file outlives the process (journal/prefix-cache.md).
+        """
         self._lock = threading.Lock()
-        self._entries: dict[tuple[object, int], Tensor] = {}
-        self._trained_keys = set[tuple[object, int]]()
+        self._connections: dict[int, sqlite3.Connection] = {}  # A forked process needs its own.
         self._frozen_hashes = weakref.WeakKeyDictionary[nn.Module, bytes]()
+        self._prefix_names: dict[bytes, list[str]] = {}
         self._last_hashed: tuple[list[weakref.ref[Array]], bytes] = [], b""
 
-    def attach_model(self, model: nn.Module) -> None:
-        """Make `bind_weights` report the frozen tensors. Until it does, nothing is cached."""
-        vars(model)["on_frozen_tensors"] = self._record_frozen_tensors
+    def attach_model(self, model: nn.Module, run_probe: Callable[[nn.Module], object]) -> None:
+        """Enable the cache within `bind_weights`. `run_probe` calls the model on any one input."""
+
+        def record_frozen_tensors(model: nn.Module, frozen: Mapping[str, Array]) -> None:
+            digest = self._hash_frozen_tensors(frozen)
+            if frozen and digest not in self._prefix_names:
+                with torch.device(next(model.eval().parameters()).device):
+                    self._prefix_names[digest] = find_prefix(model, lambda: run_probe(model))
+            self._frozen_hashes[model] = digest
+
+        vars(model)["on_frozen_tensors"] = record_frozen_tensors
 
     def clear_entries(self) -> None:
         with self._lock:
-            self._entries, self._trained_keys, self.byte_count = {}, set(), 0
+            if connection := self._connections.pop(os.getpid(), None):
+                connection.close()
+            self.byte_count = 0
 
-    def get_prefixes(
+    def run_model(
         self,
         model: nn.Module,
-        example_ids: Tensor,
-        compute_prefixes: Callable[[list[int]], Sequence[Tensor]],
-    ) -> list[Tensor]:
-        """`compute_prefixes` receives the rows without an entry.
+        inputs: Tensor | Sequence[Tensor],
+        run_rows: Callable[[Rows], Tensor],
+        lengths: Sequence[int] | None = None,
+    ) -> Tensor:
+        """Return `run_rows(slice(None))`, which must call the model once, on those rows.
 
-        Training adds an entry only at its second use, because a turn reads most examples once.
+        `inputs` has all that the frozen layers read of each row. `lengths` excludes their padding.
         """
-        device, frozen_hash = example_ids.device, self._frozen_hashes.get(model)
-        context = frozen_hash, device, torch.is_autocast_enabled(device.type)
-        keys = [(context, example_id) for example_id in example_ids.tolist()]
-        entries = self._entries
-        prefixes = {row: entries[key] for row, key in enumerate(keys) if key in entries}
-        if rows := [row for row in range(len(keys)) if row not in prefixes]:
+        if not (names := self._prefix_names.get(self._frozen_hashes.get(model, b""))):
+            return run_rows(slice(None))
+        modules = list(map(model.get_submodule, names))
+
+        def compute_rows(rows: list[int]) -> list[Tensor]:
+            outputs = compute_output(model, modules[-1], lambda: run_rows(rows))
+            stops = [lengths[row] if lengths else None for row in rows]
+            return [output[:stop] for output, stop in zip(outputs, stops, strict=True)]
+
+        outputs = self.get_outputs(model, names[-1], inputs, compute_rows)
+        with skip_modules(modules, pad_sequence(outputs, batch_first=True).float()):
+            return run_rows(slice(None))
+
+    def get_outputs(
+        self,
+        model: nn.Module,
+        module_name: str,
+        inputs: Tensor | Sequence[Tensor],
+        compute_rows: Callable[[list[int]], Sequence[Tensor]],
+    ) -> list[Tensor]:
+        """Return the outputs of a frozen module. `compute_rows` gets the rows without an entry.
+
+        Autocast rounds new outputs too, so that no result depends on the content of the cache.
+        """
+        device, frozen_hash = inputs[0].device, self._frozen_hashes.get(model)
+        dtype = torch.bfloat16 if torch.is_autocast_enabled(device.type) else torch.float32
+        hasher = blake3(repr((frozen_hash, module_name, dtype)).encode())
+        for buffer in model.buffers():  # A delta can change them.
+            hasher.update(_get_bytes(buffer))
+        keys = [_hash_tensor(item, hasher.digest()) for item in inputs]
+        outputs = {row: self._read_entry(key, dtype) for row, key in enumerate(keys)}
+        if rows := [row for row, output in outputs.items() if output is None]:
             with torch.no_grad():
-                prefixes.update(zip(rows, compute_prefixes(rows), strict=True))
-        for row in rows if frozen_hash else ():
-            if torch.is_grad_enabled() and keys[row] not in self._trained_keys:
-                self._trained_keys.add(keys[row])
-            else:
-                self._add_entry(keys[row], prefixes[row])
-        return [prefixes[row].to(device) for row in range(len(keys))]
+                for row, output in zip(rows, compute_rows(rows), strict=True):
+                    outputs[row] = rounded = output.to(dtype)
+                    if frozen_hash:
+                        self._add_entry(keys[row], rounded)
+        return [output.to(device) for output in outputs.values() if output is not None]
 
-    def _add_entry(self, key: tuple[object, int], prefix: Tensor) -> None:
-        with self._lock:
-            if key not in self._entries and self.byte_count + prefix.nbytes <= self.max_bytes:
-                self._entries[key] = prefix.to("cpu", copy=True)  # A view would keep its batch.
-                self.byte_count += prefix.nbytes
+    def _read_entry(self, key: bytes, dtype: torch.dtype) -> Tensor | None:
+        with self._lock, suppress(sqlite3.OperationalError):
+            query = "SELECT shape, content FROM entries WHERE key = ?"
+            for shape, content in self._get_connection().execute(query, [key]).fetchall():
+                return torch.frombuffer(bytearray(content), dtype=dtype).view(json.loads(shape))
+        return None
 
-    def _record_frozen_tensors(self, model: nn.Module, frozen: Mapping[str, Array]) -> None:
+    def _add_entry(self, key: bytes, output: Tensor) -> None:
+        values = key, json.dumps(output.shape), _get_bytes(output)
+        with self._lock, suppress(sqlite3.OperationalError):  # A full disk costs only time.
+            if self.byte_count + output.nbytes <= self.max_bytes:
+                self._get_connection().execute("REPLACE INTO entries VALUES (?, ?, ?)", values)
+                self.byte_count += output.nbytes
+
+    def _get_connection(self) -> sqlite3.Connection:
+        if os.getpid() not in self._connections:
+            connection = sqlite3.connect(
+                self.shared_path or "", isolation_level=None, check_same_thread=False
+            )
+            connection.executescript(
+                "PRAGMA temp_store = FILE; PRAGMA page_size = 65536; PRAGMA synchronous = OFF;"
+                f"PRAGMA journal_mode = {'WAL' if self.shared_path else 'MEMORY'};"
+                "CREATE TABLE IF NOT EXISTS entries (key BLOB PRIMARY KEY, shape, content)"
+            )
+            self._connections[os.getpid()] = connection
+        return self._connections[os.getpid()]
+
+    def _hash_frozen_tensors(self, frozen: Mapping[str, Array]) -> bytes:
         """A version shares these arrays with its parent, so they are rarely hashed."""
         references, digest = self._last_hashed
         if [id(reference()) for reference in references] != list(map(id, frozen.values())):
@@ -78,4 +150,13 @@ class PrefixCache:
                 hasher.update(get_little_endian_bytes(array))
             digest = hasher.digest()
             self._last_hashed = list(map(weakref.ref, frozen.values())), digest
-        self._frozen_hashes[model] = digest
+        return digest
+
+
+def _hash_tensor(tensor: Tensor, key: bytes) -> bytes:
+    hasher = blake3(repr((tensor.shape, tensor.dtype)).encode(), key=key)
+    return hasher.update(_get_bytes(tensor)).digest()
+
+
+def _get_bytes(tensor: Tensor) -> memoryview:
+    return tensor.cpu().flatten().contiguous().view(torch.uint8).numpy().data

@@ -30,13 +30,12 @@ class SequenceDataset:
         return len(self._examples)
 
     def load_batch(self, indices: Indices) -> Batch:
-        """Return `ids`, and each field of `Example` with zeros after its end."""
+        """Return each field of `Example` with zeros after its end."""
         fields = zip(*(self._examples[index] for index in indices), strict=True)
-        batch = {
+        return {
             name: pad_sequence(list(map(torch.from_numpy, arrays)), batch_first=True)
             for name, arrays in zip(Example._fields, fields, strict=True)
         }
-        return batch | {"ids": torch.from_numpy(self._ids[indices].view(np.int64))}
 
     def compute_fingerprint(self) -> str:
         return self._fingerprint

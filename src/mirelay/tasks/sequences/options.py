@@ -29,8 +29,6 @@ class ChatOptions(SequenceOptions, frozen=True, kw_only=True):
     """Of a conversation, in tokens."""
     separators: dict[str, str] = msgspec.field(default_factory=dict)
     """The model's chat template as data, which `network init` derives."""
-    frozen_block_count: int = 0
-    """The leading blocks whose output can be cached. `network init` derives it."""
 
 
 class SpeechOptions(SequenceOptions, frozen=True, kw_only=True):

@@ -4,11 +4,14 @@ from pathlib import Path
 from typing import Any
 
 import torch
-from torch import Tensor, nn
+from torch import Generator, Tensor, nn
 
+from mirelay.tasks.photos.augmentation import select_views
 from mirelay.tasks.photos.backbones.libraries import LIBRARIES
 from mirelay.tasks.photos.options import PhotoBackbone, PhotoClassOptions
 from mirelay.tasks.photos.preset_tasks import PhotoClassTask
+from mirelay.tasks.pretrained.backbone import ALL_MODULES
+from mirelay.tasks.pretrained.prefix_cache import Rows
 from mirelay.tasks.pretrained.task import PretrainedTask
 from mirelay.tasks.task import Batch
 
@@ -24,6 +27,7 @@ class BackboneTask(PretrainedTask, PhotoClassTask):
         PhotoClassTask.__init__(self, options)
         PretrainedTask.__init__(self, backbone, options.trainable_modules, options.lora_rank)
         self.options, self._library = options, LIBRARIES[backbone.library]
+        self._view_count = options.view_count if options.trainable_modules != ALL_MODULES else 0
 
     def get_recipe_defaults(self, is_pretrained: bool) -> dict[str, Any]:
         """Without a `learning_rate` or adapters, `fit_recipe` searches for a rate."""
@@ -36,7 +40,7 @@ class BackboneTask(PretrainedTask, PhotoClassTask):
         return self._library.create_model(self.backbone.config, self.options)
 
     def run_probe(self, model: nn.Module) -> None:
-        model(torch.zeros(1, 3, self._preset.image_size, self._preset.image_size))
+        model(torch.eye(self._preset.image_size).expand(1, 3, -1, -1))
 
     def save_model(self, model: Any, directory: Path) -> None:
         self._library.save_model(model, self.backbone, self.options, directory)
@@ -44,8 +48,20 @@ class BackboneTask(PretrainedTask, PhotoClassTask):
     def adapt_checkpoint_tensor(self, name: str, tensor: Tensor) -> Tensor:
         return tensor  # The library has resampled it, and the preset's patch size does not apply.
 
+    def augment_batch(self, batch: Batch, generator: Generator, is_strong: bool) -> Batch:
+        if not self._view_count:
+            return super().augment_batch(batch, generator, is_strong)
+        images = select_views(batch["images"], self._view_count, generator, is_strong)
+        return {**batch, "images": images}
+
     def compute_logits(self, model: nn.Module, batch: Batch) -> Tensor:
         images = batch["images"]
         mean, std = torch.tensor([self.backbone.mean, self.backbone.std], device=images.device)
-        logits: Tensor = model(((images / 255 - mean) / std).permute(0, 3, 1, 2))
-        return logits
+
+        def run_rows(rows: Rows) -> Tensor:
+            logits: Tensor = model((images[rows] / 255).sub_(mean).div_(std).permute(0, 3, 1, 2))
+            return logits
+
+        if model.training and not self._view_count:
+            return run_rows(slice(None))
+        return self.prefix_cache.run_model(model, images, run_rows)
