@@ -1,0 +1,48 @@
+"""Estimates one side of a tensor's metric from its gradients."""
+
+import torch
+from torch import Tensor
+
+from mirelay.tasks.metric.factor import Factor, create_diagonal_factor
+
+_MAX_DENSE_SIZE = 4096  # A larger covariance, such as a vocabulary's, keeps only its diagonal.
+_OVERSAMPLING_COUNT = 16
+_POWER_ITERATION_COUNT = 4
+
+
+class CovarianceSum:
+    def __init__(self, size: int) -> None:
+        self._sum = torch.zeros((size, size) if size <= _MAX_DENSE_SIZE else (size,))
+
+    def add_rows(self, rows: Tensor) -> None:
+        self._sum += (rows.T @ rows if self._sum.ndim == 2 else rows.square().sum(dim=0)).cpu()
+
+    def compute_trace(self) -> float:
+        return float(self._sum.trace() if self._sum.ndim == 2 else self._sum.sum())
+
+    def create_factor(self, strength: float, max_rank: int) -> tuple[Factor, float]:
+        """Approximate `I + strength * covariance / mean variance`.
+
+        Also return the share of the variance that remains after whitening with the factor.
+        """
+        size = len(self._sum)
+        covariance = self._sum / (self.compute_trace() / size)
+        if covariance.ndim == 1:
+            spectrum, factor = covariance, create_diagonal_factor(1 + strength * covariance)
+        else:
+            rank = min(max_rank, size - 1)
+            values, vectors = _compute_leading_eigenpairs(covariance, rank)
+            tail = (size - values.sum(dim=0, keepdim=True)).clamp(min=0) / (size - rank)
+            spectrum = torch.cat([values, tail.expand(size - rank)])
+            factor = Factor(vectors.half(), 1 + strength * values, 1 + strength * tail)
+        return factor, float((spectrum / (1 + strength * spectrum)).mean())
+
+
+def _compute_leading_eigenpairs(matrix: Tensor, count: int) -> tuple[Tensor, Tensor]:
+    """Use subspace iteration. `torch.svd_lowrank` would share a generator with other threads."""
+    generator = torch.Generator().manual_seed(0)
+    basis = torch.randn(len(matrix), count + _OVERSAMPLING_COUNT, generator=generator)
+    for _ in range(_POWER_ITERATION_COUNT):
+        basis = torch.linalg.qr(matrix @ basis).Q
+    values, vectors = torch.linalg.eigh((basis.T @ matrix @ basis).double())
+    return values.flip(0)[:count].clamp(min=0).float(), basis @ vectors.flip(1)[:, :count].float()

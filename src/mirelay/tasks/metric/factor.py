@@ -1,0 +1,40 @@
+"""One side of a tensor's metric: a symmetric positive definite matrix in low-rank form."""
+
+from dataclasses import dataclass
+from functools import cached_property
+
+import torch
+from torch import Tensor
+
+
+@dataclass(frozen=True, eq=False)
+class Factor:
+    vectors: Tensor
+    """The leading eigenvectors as float16 columns."""
+    values: Tensor
+    tails: Tensor
+    """The one eigenvalue of all other directions. Without `vectors`, it may be a diagonal."""
+
+    @cached_property
+    def _basis(self) -> Tensor:
+        # Rounded vectors are not orthonormal, which could make an inverse indefinite.
+        basis: Tensor = torch.linalg.qr(self.vectors.float()).Q.contiguous()
+        return basis
+
+    def multiply_matrix(self, matrix: Tensor, power: float, dimension: int) -> Tensor:
+        """Apply this factor's `power` along `dimension`. The terms cancel, which needs float32."""
+        tails = self.tails.to(matrix.device) ** power
+        result = matrix * tails.unsqueeze(1 - dimension)
+        if not len(self.values):
+            return result
+        basis, gains = self._basis.to(matrix.device), self.values.to(matrix.device) ** power - tails
+        if dimension == 0:
+            return result.addmm_(basis * gains, basis.T @ matrix)
+        return result.addmm_(matrix @ basis * gains, basis.T)
+
+
+def create_diagonal_factor(diagonal: Tensor) -> Factor:
+    return Factor(torch.empty(0, 0, dtype=torch.float16), torch.empty(0), diagonal)
+
+
+IDENTITY_FACTOR = create_diagonal_factor(torch.ones(1))
