@@ -24,6 +24,7 @@ from mirelay.tasks.sequences.examples import (
     read_text,
 )
 from mirelay.tasks.sequences.options import CHAT_SUFFIXES, ChatOptions
+from mirelay.tasks.text.personal_data import PERSONAL_DATA, has_personal_data, remove_personal_data
 
 _TEXT_EXAMPLE_LENGTH = 128  # The 100 examples of a turn then need about 10,000 words.
 _MAX_KEPT_CONVERSATION_COUNT = 64
@@ -61,6 +62,8 @@ class ChatReader(ExampleReader):
 
     def _add_conversation(self, messages: Sequence[Message]) -> None:
         self._check_text("\n".join(message.content for message in messages))
+        if any(has_personal_data(message.content) for message in messages):
+            raise UnusableError(f"may contain {PERSONAL_DATA}")
         text, spans = format_conversation(messages, self._options.separators)
         # Tokenization depends on context, so the whole text is encoded at once.
         encoding = self._tokenizer.encode(text, add_special_tokens=False)
@@ -88,9 +91,13 @@ class ChatReader(ExampleReader):
         if not text:
             raise UnusableError(SkipReason.EMPTY)
         self._check_text(text)
-        tokens = np.array(self._tokenizer.encode(text).ids, np.int32)
+        usable_text = remove_personal_data(text)
+        tokens = np.array(self._tokenizer.encode(usable_text).ids if usable_text else [], np.int32)
         length = min(_TEXT_EXAMPLE_LENGTH, self._options.max_length)
         # Neighbors share one token, because the first token of an example is not a target.
         parts = [tokens[start : start + length] for start in range(0, len(tokens) - 1, length - 1)]
-        if not sum(self._add_example(Example(part, np.arange(len(part)) > 0)) for part in parts):
+        count = sum(self._add_example(Example(part, np.arange(len(part)) > 0)) for part in parts)
+        if usable_text != text:
+            raise UnusableError(f"only the paragraphs that may contain {PERSONAL_DATA}")
+        if not count:
             raise UnusableError("a copy of other text" if parts else "has only one token")

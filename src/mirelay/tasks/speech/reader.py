@@ -13,6 +13,7 @@ from mirelay.tasks.sequences.options import AUDIO_SUFFIXES, SEQUENCE_SUFFIXES, S
 from mirelay.tasks.speech.audio import decode_audio
 from mirelay.tasks.speech.tables import iterate_table_rows, parse_row
 from mirelay.tasks.task import TaskError
+from mirelay.tasks.text.personal_data import PERSONAL_DATA, has_personal_data
 
 _AUDIO_DIRECTORY_NAMES = ("", "clips", "wavs")  # As in Common Voice and LJSpeech.
 
@@ -80,6 +81,8 @@ class SpeechReader(ExampleReader):
 
     def _add_recording(self, path: Path, text: str) -> None:
         self._check_text(text)
+        if has_personal_data(text):
+            raise UnusableError(f"its transcript may contain {PERSONAL_DATA}")
         options = self._options
         # Whisper was trained with a space before the first word.
         text_ids = self._tokenizer.encode(f" {text}", add_special_tokens=False).ids
