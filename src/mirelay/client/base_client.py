@@ -37,6 +37,7 @@ from mirelay.protocol.api import (
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.lenient_json import LenientDecoder
 from mirelay.protocol.network import Genesis, Parameters, RecipeRecord
+from mirelay.protocol.steering import Steering
 from mirelay.protocol.tokens import Invite
 from mirelay.protocol.types import T
 
@@ -99,6 +100,7 @@ class BaseClient:
         self._genesis: Genesis | None = None
         self._parameters: dict[int, Parameters] = {}  # By revision.
         self._recipes: dict[int, RecipeRecord] = {}
+        self._steering_records: dict[int, Steering] = {}
         self._selector = ReplicaSelector(self.replica_count)
         self.retry_policy = RetryPolicy(is_internal)
         self._history = HistoryTracker(min_index, checkpoint_file)

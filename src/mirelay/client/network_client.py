@@ -57,6 +57,7 @@ from mirelay.protocol.receipts import Statement
 from mirelay.protocol.records import Receipt, Turn, Version
 from mirelay.protocol.rules_versions import MAX_RULES_VERSION
 from mirelay.protocol.signing import Purpose, SignedMessage, SigningKey
+from mirelay.protocol.steering import Steering
 from mirelay.protocol.types import MAX_TEXT_LENGTH, BlobReference, T, encode_canonical_json
 
 _CONTENT_RANGE_PATTERN = re.compile(r"bytes (\d+)-(\d+)/(\d+)")
@@ -153,13 +154,24 @@ class NetworkClient(BaseClient):
         if revision is None:
             revision = (await self.get_status(allows_overtaking=True)).recipe_revision
         if revision == 0:
-            task = (await self.get_genesis()).task
-            return RecipeRecord(task.recipe_json, task.calibration_json)
+            return (await self.get_genesis()).task.recipe_record
         if revision not in self._recipes:
             self._recipes[revision] = await self._read(
                 f"/v1/recipes/{revision}", RecipeRecord, is_immutable=True
             )
         return self._recipes[revision]
+
+    async def get_steering(self, revision: int | None = None) -> Steering:
+        """Return the current record, or that of a `Turn.steering_revision`."""
+        if revision is None:
+            revision = (await self.get_status(allows_overtaking=True)).steering_revision
+        if revision == 0:
+            return (await self.get_genesis()).task.steering or Steering()
+        if revision not in self._steering_records:
+            self._steering_records[revision] = await self._read(
+                f"/v1/steering/{revision}", Steering, is_immutable=True
+            )
+        return self._steering_records[revision]
 
     async def get_head(self, *, min_index: int = 0, timeout_s: float | None = None) -> Head:
         """Return the verified head. A `min_index` above `index` waits for that ledger entry."""

@@ -10,6 +10,7 @@ from mirelay.ledger.rules import (
     credits,
     evaluations,
     review,
+    steering,
     tickets,
     turns,
     verdicts,
@@ -112,6 +113,8 @@ def _decide_validator_request(
             return confirmations.report_confirmation(state, validator.index, request)
         case commands.ReportEvaluation():
             return evaluations.report_evaluation(state, request)
+        case commands.ReportSteering():
+            return steering.report_steering(state, request)
         case _:
             assert_never(request)
 

@@ -51,6 +51,7 @@ def create_network_status(state: LedgerState) -> NetworkStatus:
         parameters_revision=state.parameters_revision,
         rules_version=state.rules_version,
         recipe_revision=state.recipe_revision,
+        steering_revision=state.steering_revision,
         evaluation=state.evaluations[-1] if state.evaluations else None,
         secret_data_hash=state.secret_data_hash,
         challenge_bond=compute_bond(state),

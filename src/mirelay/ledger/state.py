@@ -31,6 +31,8 @@ from mirelay.protocol.records import (
     Version,
     Withdrawal,
 )
+from mirelay.protocol.steering import Steering
+from mirelay.protocol.types import BlobReference
 
 
 class LedgerState(Struct, kw_only=True):
@@ -40,8 +42,9 @@ class LedgerState(Struct, kw_only=True):
     genesis: Genesis
     genesis_body: bytes
     rules_version: int
-    parameter_history: list[Parameters]  # This and the next are indexed by revision.
+    parameter_history: list[Parameters]  # This and the next two are indexed by revision.
     recipe_history: AppendOnlyList[RecipeRecord] = field(default_factory=AppendOnlyList)
+    steering_history: AppendOnlyList[Steering] = field(default_factory=AppendOnlyList)
     members: dict[tuple[Role, int], Member]
     secret_data_hashes: list[str]  # The last one is in use.
     index: int = 1
@@ -96,8 +99,8 @@ class LedgerState(Struct, kw_only=True):
             members={(member.role, member.index): member for member in genesis.members},
             secret_data_hashes=[genesis.task.secret_data_hash],
         )
-        task = genesis.task
-        state.recipe_history.append(RecipeRecord(task.recipe_json, task.calibration_json))
+        state.recipe_history.append(genesis.task.recipe_record)
+        state.steering_history.append(genesis.task.steering or Steering())
         state.versions.append(Version(0, None, genesis.weights_hash))
         state.public_blob_hashes.update((blob.hash, None) for blob in genesis.blobs)
         return state
@@ -114,6 +117,25 @@ class LedgerState(Struct, kw_only=True):
     @property
     def recipe_revision(self) -> int:
         return len(self.recipe_history) - 1
+
+    @property
+    def steering(self) -> Steering:
+        return self.steering_history[-1]
+
+    @property
+    def steering_revision(self) -> int:
+        return len(self.steering_history) - 1
+
+    @property
+    def min_steering_revision(self) -> int:
+        """The first revision that an open or a future turn has."""
+        turn = self.oldest_open_turn
+        return turn.steering_revision if turn else self.steering_revision
+
+    def list_required_metrics(self) -> list[BlobReference]:
+        """Return the metrics of open and future turns. Replicas delete all others."""
+        records = self.steering_history.iterate_from(self.min_steering_revision)
+        return list(dict.fromkeys(record.metric for record in records if record.metric))
 
     @property
     def head(self) -> Version:
@@ -266,6 +288,10 @@ class LedgerState(Struct, kw_only=True):
                 self.parameter_history.append(event.parameters)
             case events.RecipeChanged():
                 self.recipe_history.append(event.record)
+            case events.SteeringChanged(steering=steering):
+                self.steering_history.append(steering)
+                if steering.metric is not None:
+                    self.public_blob_hashes[steering.metric.hash] = None
             case events.ExclusionChanged():
                 self._change_exclusion(event)
             case events.NetworkClosed():
@@ -390,6 +416,7 @@ class LedgerState(Struct, kw_only=True):
             parameters_revision=self.parameters_revision,
             recipe_revision=self.recipe_revision,
             rules_version=self.rules_version,
+            steering_revision=self.steering_revision,
         )
         self._open_turn_ids.append(event.turn_id)
         self._pending_turn_ids.append(event.turn_id)

@@ -31,6 +31,7 @@ MAX_REQUEST_BYTES = 64 * 1024
 MAX_OPERATOR_REQUEST_BYTES = 448 * 1024
 MAX_UPLOAD_CHUNK_BYTES = 1024 * 1024
 MAX_PAGE_SIZE = 1000
+NO_TURN_ID = 0
 # No handler waits longer than this for a commit or a state change before it answers.
 MAX_WAIT_MS = 2000
 # Replicas keep a snapshot ready for the newest version that is a multiple of this.
@@ -97,6 +98,7 @@ class NetworkStatus(Message, frozen=True):
     parameters_revision: int
     rules_version: int = 1
     recipe_revision: int = 0
+    steering_revision: int = 0
     evaluation: Evaluation | None = None  # The newest one of a version in the lineage.
     cold_start_index: int = 0  # The last entry before which entries may have been lost, or 0.
     has_excess_refusals: bool = False  # Under the current recipe.
@@ -226,12 +228,13 @@ class PresenceReply(Message, frozen=True):
     priority_token: str | None = None  # Exempts a called or assigned device from download pacing.
     terms_revision: int = 0  # The sum of the current `parameters_revision` and `recipe_revision`.
     slot: SlotState = SlotState.NONE
+    steering_revision: int = 0  # Of `turn`, or of one that is assigned now. 0 unless it is called.
 
 
 class UploadDeclaration(Message, frozen=True):
     """Names the segment that a chunk belongs to, and the turn whose quota it uses."""
 
-    turn_id: Natural
+    turn_id: Natural  # `NO_TURN_ID` for a blob of the operator or a validator.
     parent_version: Natural
     segment: BlobReference
 
@@ -246,6 +249,7 @@ class JobKind(StrEnum):
     CHALLENGE = "challenge"
     CONFIRMATION = "confirmation"
     EVALUATION = "evaluation"
+    STEERING = "steering"
 
 
 class Job(Message, frozen=True):
@@ -253,6 +257,9 @@ class Job(Message, frozen=True):
     kind: JobKind
     turn: Turn
     challenge: Challenge | None = None
+    # For steering: the ledger's current revisions, which can be later than those of `turn`.
+    recipe_revision: int = 0
+    steering_revision: int = 0
 
 
 class JobPoll(Message, frozen=True):

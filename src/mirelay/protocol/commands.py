@@ -11,6 +11,7 @@ from mirelay.protocol.network import MIN_CLIENT_VERSION, Genesis, Member, Parame
 from mirelay.protocol.reasons import EXACT_FINDING_CODES, Reason, Reasons
 from mirelay.protocol.records import Archive, Evaluation
 from mirelay.protocol.signing import SignedMessage
+from mirelay.protocol.steering import Steering
 from mirelay.protocol.types import (
     BlobReference,
     Hash,
@@ -150,6 +151,16 @@ class ReportEvaluation(_Request, frozen=True, tag="report_evaluation"):
     evaluation: Evaluation
 
 
+class ReportSteering(_Request, frozen=True, tag="report_steering"):
+    """The next `Steering`, as measured at the turn's version. Upload its metric first."""
+
+    turn_id: Natural
+    subject_hash: Hash
+    revision: Positive  # The current `steering_revision` plus 1.
+    recipe_revision: Natural  # The current one.
+    steering: Steering
+
+
 # Signed by the operator.
 
 
@@ -178,6 +189,7 @@ class ChangeRecipe(_Request, frozen=True, tag="change_recipe"):
     revision: Positive  # The current one plus 1.
     record: RecipeRecord
     explanation: Text
+    steering: Steering | msgspec.UnsetType = msgspec.UNSET  # By default, the current one remains.
 
 
 class ActivateRules(_Request, frozen=True, tag="activate_rules"):
@@ -248,7 +260,12 @@ ContributorRequest = (
     | OpenChallenge
 )
 ValidatorRequest = (
-    ReportGate | ReportAudit | ReportChallenge | ReportConfirmation | ReportEvaluation
+    ReportGate
+    | ReportAudit
+    | ReportChallenge
+    | ReportConfirmation
+    | ReportEvaluation
+    | ReportSteering
 )
 OperatorRequest = (
     FundPool

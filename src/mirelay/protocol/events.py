@@ -19,6 +19,7 @@ from mirelay.protocol.records import (
     Suspicion,
     Ticket,
 )
+from mirelay.protocol.steering import Steering
 from mirelay.protocol.types import BlobReference, Message
 
 
@@ -56,6 +57,11 @@ class RecipeChanged(Message, frozen=True, tag="recipe_changed"):
     revision: int
     record: RecipeRecord
     explanation: str
+
+
+class SteeringChanged(Message, frozen=True, tag="steering_changed"):
+    revision: int
+    steering: Steering
 
 
 class ExclusionChanged(Message, frozen=True, tag="exclusion_changed"):
@@ -244,6 +250,7 @@ Event = (
     | PauseChanged
     | ParametersChanged
     | RecipeChanged
+    | SteeringChanged
     | ExclusionChanged
     | NetworkClosed
     | PayoutsRecorded

@@ -6,6 +6,7 @@ from typing import Annotated
 
 from msgspec import UNSET, Meta, UnsetType
 
+from mirelay.protocol.steering import Steering
 from mirelay.protocol.types import BlobReference, Hash, Message, Natural, Positive, PublicKey
 
 REPLICA_COUNTS = (1, 3, 5)
@@ -114,6 +115,11 @@ class TaskSpecification(Message, frozen=True):
     # By top-level package. Without any, the field is omitted, so earlier entries keep their hash.
     import_hashes: dict[str, Hash] | UnsetType = UNSET
     processor: BlobReference | UnsetType = UNSET  # The tokenizer of `chat` or `speech`.
+    steering: Steering | UnsetType = UNSET  # Revision 0.
+
+    @property
+    def recipe_record(self) -> "RecipeRecord":
+        return RecipeRecord(self.recipe_json, self.calibration_json)
 
 
 class RecipeRecord(Message, frozen=True):
@@ -136,6 +142,6 @@ class Genesis(Message, frozen=True):
 
     @property
     def blobs(self) -> tuple[BlobReference, ...]:
-        return tuple(
-            filter(None, (self.weights, self.task.public_data, self.task.processor or None))
-        )
+        task = self.task
+        metric = task.steering.metric if task.steering else None
+        return tuple(filter(None, (self.weights, task.public_data, task.processor or None, metric)))

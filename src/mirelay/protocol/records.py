@@ -125,6 +125,7 @@ class Turn(Message, frozen=True):
     parameters_revision: int = 0  # At assignment. Those parameters are the turn's terms.
     recipe_revision: int = 0  # At assignment.
     rules_version: int = 1  # At assignment.
+    steering_revision: int = 0  # At assignment.
 
     @property
     def reward(self) -> int | None:

@@ -144,7 +144,7 @@ class ReplicaCore:
             hashes.update(name.blob.hash for entry in entries for name in list_entry_names(entry))
             index = entries[-1].index
         if self.proposer is not None:
-            hashes |= self.proposer.scheduler.leases.reserved_hashes
+            hashes |= self.proposer.scheduler.reserved_hashes
         return hashes
 
     @property

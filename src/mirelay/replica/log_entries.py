@@ -16,12 +16,17 @@ _GENESIS_DECODER = LenientDecoder(Genesis)
 _MEMBER_DECODER = LenientDecoder(Member)
 
 
+class _Steering(msgspec.Struct, frozen=True):
+    metric: BlobReference | None = None
+
+
 class Operation(msgspec.Struct, frozen=True):
     """A leader's command, or the payload of a signed request."""
 
     type: str
     payload: str = ""
     segments: tuple[BlobReference, ...] = ()
+    steering: _Steering = _Steering()
     genesis: msgspec.Raw = msgspec.field(default_factory=msgspec.Raw)
     member: msgspec.Raw = msgspec.field(default_factory=msgspec.Raw)
 
@@ -30,7 +35,7 @@ class Operation(msgspec.Struct, frozen=True):
         """The blobs that a replica must store before its log may hold this operation."""
         if self.type == "create_network":
             return _GENESIS_DECODER.decode(bytes(self.genesis)).blobs
-        return self.segments if self.type == "submit_turn" else ()
+        return (self.steering.metric,) if self.steering.metric else self.segments
 
     @property
     def new_member(self) -> Member | None:

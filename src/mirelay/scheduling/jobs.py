@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 
 from mirelay.ledger.rules.confirmations import can_confirm
 from mirelay.ledger.rules.evaluations import find_unevaluated_turn
+from mirelay.ledger.rules.steering import find_unsteered_turn
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.api import MAX_WAIT_MS, Job, JobKind
 from mirelay.protocol.errors import ErrorCode, RequestError
@@ -208,7 +209,7 @@ def _compute_queue_time_ms(job_state: _JobState, validator_index: int, time_ms: 
     job = job_state.job
     if job.kind is JobKind.GATE:
         return -math.inf
-    if job.kind is JobKind.EVALUATION:
+    if job.kind in (JobKind.EVALUATION, JobKind.STEERING):  # The latter has a poll of its own.
         return math.inf
     if validator_index in job_state.earlier_indexes:  # It may fail on this validator every time.
         return job_state.changed_ms
@@ -239,6 +240,11 @@ def _list_jobs(state: LedgerState) -> list[Job]:
         jobs.append(Job(job_id, kind, state.turns[turn_id], challenge))
     if turn := find_unevaluated_turn(state):
         jobs.append(Job(f"evaluation-{turn.turn_id}", JobKind.EVALUATION, turn))
+    if turn := find_unsteered_turn(state):
+        # The id outlasts the head, so that a new version does not cancel the job.
+        recipe_revision, revision = state.recipe_revision, state.steering_revision
+        job_id = f"steering-{revision + 1}-{recipe_revision}-{len(state.reverts)}"
+        jobs.append(Job(job_id, JobKind.STEERING, turn, None, recipe_revision, revision))
     return jobs
 
 

@@ -11,6 +11,7 @@ from mirelay.ledger.state import LedgerState
 from mirelay.protocol.api import (
     DRAW_SIZE,
     MAX_WAIT_MS,
+    NO_TURN_ID,
     Presence,
     PresenceReply,
     QueueState,
@@ -26,6 +27,7 @@ from mirelay.scheduling.calls import CallList
 from mirelay.scheduling.clock import LedgerClock
 from mirelay.scheduling.jobs import JobTable
 from mirelay.scheduling.leases import LeaseTable
+from mirelay.scheduling.operator_uploads import OperatorUploads
 from mirelay.scheduling.presence import PresenceTable
 from mirelay.scheduling.slots import SlotTable
 
@@ -51,6 +53,7 @@ class Scheduler:
         self.clock = clock
         self.presence = PresenceTable(state)
         self.leases = LeaseTable(state, clock)
+        self.operator_uploads = OperatorUploads(state, clock)
         self.jobs = JobTable(state)
         self.calls = CallList(state, self.presence, random)
         self.slots = SlotTable(state, clock, self.presence)
@@ -70,6 +73,11 @@ class Scheduler:
             self._assigning_id,
             self.slots.fingerprint,
         )
+
+    @property
+    def reserved_hashes(self) -> set[str]:
+        """The blobs and the partials of the uploads."""
+        return self.leases.reserved_hashes | self.operator_uploads.reserved_hashes
 
     @property
     def is_public_probe_due(self) -> bool:
@@ -129,6 +137,8 @@ class Scheduler:
             slot=SlotState.NONE if turn is None else self.slots.get_slot(turn.turn_id),
         )
         if queue_state in (QueueState.CALLED, QueueState.ASSIGNED):
+            steering_revision = (turn or state).steering_revision
+            reply = replace(reply, steering_revision=steering_revision)
             revision = blake3(msgspec.json.encode(reply)).hexdigest(8)
             reply = replace(reply, head=head, revision=revision)
         return replace(reply, time_ms=time_ms)
@@ -159,9 +169,13 @@ class Scheduler:
             )
         )
         first_turns = turns[:_PREFETCHED_TURN_COUNT]
-        return [segment for turn in first_turns for segment in self.leases.list_segments(turn)]
+        segments = [segment for turn in first_turns for segment in self.leases.list_segments(turn)]
+        return segments + self.operator_uploads.list_blobs()
 
     def authorize_upload(self, account_id: str, declaration: UploadDeclaration) -> None:
+        if declaration.turn_id == NO_TURN_ID and self._state.is_operator_or_validator(account_id):
+            self.operator_uploads.reserve_upload(account_id, declaration.segment)
+            return
         turn = get_own_training_turn(self._state, account_id, declaration.turn_id)
         require_head(self._state, declaration.parent_version)
         self.leases.reserve_upload(turn, declaration.segment)

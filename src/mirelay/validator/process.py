@@ -57,7 +57,8 @@ _OBSOLETE_VERDICT_CODES = (ErrorCode.TURN_CLOSED, ErrorCode.STATE_CONFLICT)
 _FATAL_ERRORS = (RequestError, HistoryDivergedError, UpgradeRequiredError)
 _NETWORK_ERRORS = (NetworkUnavailableError, InvalidResponseError)
 _GATE_KINDS = (JobKind.GATE,)
-_REVIEW_KINDS = tuple(kind for kind in JobKind if kind is not JobKind.GATE)
+_STEERING_KINDS = (JobKind.STEERING,)
+_REVIEW_KINDS = tuple(kind for kind in JobKind if kind not in _GATE_KINDS + _STEERING_KINDS)
 
 _logger = logging.getLogger(__name__)
 

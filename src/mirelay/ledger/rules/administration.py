@@ -74,7 +74,17 @@ def change_parameters(state: LedgerState, request: commands.ChangeParameters) ->
 def change_recipe(state: LedgerState, request: commands.ChangeRecipe) -> list[Event]:
     require_open_network(state)
     _require_next_revision("recipe", state.recipe_revision, request.revision)
-    return [events.RecipeChanged(request.revision, request.record, request.explanation)]
+    result: list[Event] = [
+        events.RecipeChanged(request.revision, request.record, request.explanation)
+    ]
+    if steering := request.steering:
+        if steering.version > state.head.version:
+            raise RequestError(
+                ErrorCode.STATE_CONFLICT,
+                f"steering.version={steering.version} is above the head {state.head.version}.",
+            )
+        result.append(events.SteeringChanged(state.steering_revision + 1, steering))
+    return result
 
 
 def _require_next_revision(name: str, current_revision: int, revision: int) -> None:

@@ -1,6 +1,7 @@
-"""Which blobs the committed ledger still needs: those of submissions and of unarchived versions."""
+"""Which blobs the committed ledger still needs: submissions, unarchived versions and metrics."""
 
 from collections.abc import Iterator
+from itertools import takewhile
 
 import msgspec
 
@@ -25,6 +26,8 @@ class BlobRetention(msgspec.Struct):
 
     submission_names: dict[int, list[NamedBlob]] = msgspec.field(default_factory=dict)  # By turn.
     version_names: AppendOnlyList[NamedBlob] = msgspec.field(default_factory=AppendOnlyList)
+    # By steering revision, in ascending order.
+    metric_names: dict[int, NamedBlob] = msgspec.field(default_factory=dict)
     archived_version_count: int = 0
     archived_name_count: int = 0  # Of the first items of `version_names`.
 
@@ -33,6 +36,7 @@ class BlobRetention(msgspec.Struct):
         yield from self.version_names.iterate_from(self.archived_name_count)
         for names in self.submission_names.values():
             yield from names
+        yield from self.metric_names.values()
 
     def apply_entry(self, entry: Entry, ledger: Ledger) -> list[NamedBlob]:
         """Return the names that `entry` releases. It must be the last entry of `ledger`."""
@@ -55,7 +59,15 @@ class BlobRetention(msgspec.Struct):
                     released += self.submission_names.pop(event.turn_id, ())
                 case events.VersionsArchived():
                     released += self._archive_versions(event.archive.version_count, ledger)
-        return released
+                case events.SteeringChanged() if event.steering.metric:
+                    name = NamedBlob(entry.index, event.steering.metric)
+                    self.metric_names[event.revision] = name
+                    released.remove(name)
+        return released + self._release_metrics(ledger.state.min_steering_revision)
+
+    def _release_metrics(self, min_revision: int) -> list[NamedBlob]:
+        revisions = list(takewhile(lambda revision: revision < min_revision, self.metric_names))
+        return [self.metric_names.pop(revision) for revision in revisions]
 
     def _archive_versions(self, version_count: int, ledger: Ledger) -> list[NamedBlob]:
         versions = ledger.state.versions[self.archived_version_count : version_count]

@@ -39,6 +39,7 @@ class ReadApi:
             web.get("/v1/status", self.get_status),
             web.get("/v1/parameters/{revision}", self.get_parameters),
             web.get("/v1/recipes/{revision}", self.get_recipe),
+            web.get("/v1/steering/{revision}", self.get_steering),
             web.get("/v1/withdrawals", self.get_withdrawals),
             web.get("/v1/head", self.get_head),
             web.get("/v1/ledger", self.get_entries),
@@ -78,6 +79,9 @@ class ReadApi:
 
     async def get_recipe(self, request: web.Request) -> web.Response:
         return _create_revision_response(request, self._state.recipe_history)
+
+    async def get_steering(self, request: web.Request) -> web.Response:
+        return _create_revision_response(request, self._state.steering_history)
 
     async def get_withdrawals(self, request: web.Request) -> web.Response:
         start, count = _parse_page(request, first_index=0)

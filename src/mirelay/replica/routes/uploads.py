@@ -59,8 +59,8 @@ class UploadApi:
         # Before the body, so that only a pending turn can make a replica buffer a chunk.
         if (leader_id := self._forwarder.find_target(request)) is None:
             self._core.get_proposer().scheduler.authorize_upload(account_id, declaration)
-        else:
-            get_own_training_turn(self._core.get_ledger().state, account_id, declaration.turn_id)
+        elif not (state := self._core.get_ledger().state).is_operator_or_validator(account_id):
+            get_own_training_turn(state, account_id, declaration.turn_id)
         grant_priority(request, account_id)
         # Members choose how long their chunks take, so each can always have one in progress.
         limit, key = self._quotas.upload_chunks, f"Account {account_id}"
