@@ -1,12 +1,13 @@
 """The inputs of a turn's computation. Importing this module does not import torch."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.network import Parameters, RecipeRecord
 from mirelay.protocol.records import Turn
+from mirelay.protocol.steering import Steering
 from mirelay.tasks.task import MinimumTurnTask, Task, TaskError
 
 MIN_EXAMPLE_COUNT = 100
@@ -29,6 +30,9 @@ class WorkOptions:
 class TurnTerms:
     parameters: Parameters
     recipe: RecipeRecord
+    # These do not change the duration of a step, so they need no new practice turn.
+    steering: Steering = field(default_factory=Steering, compare=False)
+    metric_path: Path | None = field(default=None, compare=False)
 
 
 def get_min_example_count(task: Task) -> int:

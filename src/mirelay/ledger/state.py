@@ -45,6 +45,7 @@ class LedgerState(Struct, kw_only=True):
     parameter_history: list[Parameters]  # This and the next two are indexed by revision.
     recipe_history: AppendOnlyList[RecipeRecord] = field(default_factory=AppendOnlyList)
     steering_history: AppendOnlyList[Steering] = field(default_factory=AppendOnlyList)
+    metric_revision: int = 0  # Counts the steering revisions that changed the metric.
     members: dict[tuple[Role, int], Member]
     secret_data_hashes: list[str]  # The last one is in use.
     index: int = 1
@@ -289,6 +290,7 @@ class LedgerState(Struct, kw_only=True):
             case events.RecipeChanged():
                 self.recipe_history.append(event.record)
             case events.SteeringChanged(steering=steering):
+                self.metric_revision += steering.metric != self.steering.metric
                 self.steering_history.append(steering)
                 if steering.metric is not None:
                     self.public_blob_hashes[steering.metric.hash] = None

@@ -226,9 +226,8 @@ class PresenceReply(Message, frozen=True):
     # Changes with every field but `time_ms` and `priority_token`.
     revision: str | None = None
     priority_token: str | None = None  # Exempts a called or assigned device from download pacing.
-    terms_revision: int = 0  # The sum of the current `parameters_revision` and `recipe_revision`.
+    terms_revision: int = 0  # Counts the changes of the parameters, the recipe and the metric.
     slot: SlotState = SlotState.NONE
-    steering_revision: int = 0  # Of `turn`, or of one that is assigned now. 0 unless it is called.
 
 
 class UploadDeclaration(Message, frozen=True):

@@ -149,6 +149,7 @@ class ReportEvaluation(_Request, frozen=True, tag="report_evaluation"):
     turn_id: Natural
     subject_hash: Hash
     evaluation: Evaluation
+    initial: Evaluation | None = None  # Of version 0. It is ignored once the ledger has any.
 
 
 class ReportSteering(_Request, frozen=True, tag="report_steering"):

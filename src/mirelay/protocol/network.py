@@ -19,6 +19,8 @@ MIN_DEFAULT_SLOT_MS = 1000  # Part of the rules.
 # The gate's limits were measured with these, so they keep the values of the genesis record.
 CALIBRATED_PARAMETERS = ("centibits_per_parameter",)
 
+_HUB_NAME = r"\w[\w.-]*"
+
 
 class Parameters(Message, frozen=True, kw_only=True):
     """Amounts are integer credits. Durations are in ledger time."""
@@ -129,6 +131,22 @@ class RecipeRecord(Message, frozen=True):
     calibration_json: str
 
 
+class HubFile(Message, frozen=True):
+    """A file on the Hugging Face hub."""
+
+    repository: Annotated[str, Meta(pattern=rf"\A({_HUB_NAME}/)?{_HUB_NAME}\Z")]
+    revision: Annotated[str, Meta(pattern=r"\A[0-9a-f]{40}\Z")]
+    name: Annotated[str, Meta(pattern=rf"\A{_HUB_NAME}\.safetensors\Z")]
+
+
+class FrozenBlob(Message, frozen=True):
+    """A file with frozen tensors (docs/weights.md#frozen-blobs)."""
+
+    blob: BlobReference
+    tensors: tuple[tuple[Natural, Natural, str], ...]  # Manifest index, byte offset and dtype.
+    hub_file: HubFile | None = None  # It has the same bytes.
+
+
 class Genesis(Message, frozen=True):
     """The content of ledger entry 1. The hash of that entry is the network id."""
 
@@ -139,9 +157,11 @@ class Genesis(Message, frozen=True):
     task: TaskSpecification
     weights_hash: Hash
     weights: BlobReference  # Version 0, as a snapshot file.
+    frozen_blobs: tuple[FrozenBlob, ...] | UnsetType = UNSET
 
     @property
     def blobs(self) -> tuple[BlobReference, ...]:
         task = self.task
         metric = task.steering.metric if task.steering else None
-        return tuple(filter(None, (self.weights, task.public_data, task.processor or None, metric)))
+        blobs = self.weights, task.public_data, task.processor or None, metric
+        return (*filter(None, blobs), *(item.blob for item in self.frozen_blobs or ()))

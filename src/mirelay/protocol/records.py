@@ -2,6 +2,8 @@
 
 from enum import StrEnum
 
+from msgspec import UNSET, UnsetType
+
 from mirelay.protocol.errors import ErrorBody
 from mirelay.protocol.reasons import Reason, Reasons
 from mirelay.protocol.types import (
@@ -82,10 +84,11 @@ class Audit(Message, frozen=True):
 class Evaluation(Message, frozen=True):
     """Rounded metrics, on the secret dataset, of the mean of the versions up to `version`."""
 
-    version: Positive
+    version: Natural
     version_count: Positive
     loss_micros: Micros | None  # None if it is not finite.
     accuracy_percent: Natural | None = None  # None if the task defines no accuracy.
+    word_error_percent: Natural | UnsetType = UNSET
 
 
 class Settlement(Message, frozen=True):

@@ -133,12 +133,12 @@ class Scheduler:
             head.weights_hash,
             position,
             turn,
-            terms_revision=state.parameters_revision + state.recipe_revision,
+            terms_revision=state.parameters_revision
+            + state.recipe_revision
+            + state.metric_revision,
             slot=SlotState.NONE if turn is None else self.slots.get_slot(turn.turn_id),
         )
         if queue_state in (QueueState.CALLED, QueueState.ASSIGNED):
-            steering_revision = (turn or state).steering_revision
-            reply = replace(reply, steering_revision=steering_revision)
             revision = blake3(msgspec.json.encode(reply)).hexdigest(8)
             reply = replace(reply, head=head, revision=revision)
         return replace(reply, time_ms=time_ms)

@@ -23,4 +23,10 @@ def report_evaluation(state: LedgerState, report: commands.ReportEvaluation) -> 
             f"Version {version} of turn {report.turn_id} does not await an evaluation.",
         )
     require_subject(report.subject_hash, turn)
-    return [events.ModelEvaluated(report.evaluation)]
+    if (initial := report.initial) is None or state.evaluations:
+        return [events.ModelEvaluated(report.evaluation)]
+    if initial.version:
+        raise RequestError(
+            ErrorCode.MALFORMED_REQUEST, f"initial has version={initial.version}, expected 0."
+        )
+    return [events.ModelEvaluated(initial), events.ModelEvaluated(report.evaluation)]
