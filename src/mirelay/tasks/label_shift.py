@@ -17,6 +17,7 @@ from mirelay.tasks.task import Batch, ClassifierTask, Dataset, Indices, LossFunc
 from mirelay.weights.model_weights import Weights
 
 _PRIOR_EXAMPLE_COUNT = 0.1  # The weight of the network's frequencies in those of a collection.
+_WEAK_PRIOR_CLASS_COUNT = 4  # Added to the count of a class of average frequency.
 _FULL_RATE_IMPURITY_SHARE = 0.9
 _MIN_RATE_SHARE = 0.05
 
@@ -77,6 +78,24 @@ def correct_label_shift(compute_losses: LossFunction, label_counts: Sequence[int
             return None
         return (turn_counts.add_(batch_counts) / network_frequencies).log()
 
+    return _add_logit_offsets(compute_losses, compute_offsets)
+
+
+def add_weak_label_offsets(
+    compute_losses: LossFunction, turn_counts: Sequence[float], label_counts: Sequence[int]
+) -> LossFunction:
+    """Like `correct_label_shift`, but absent classes keep a gradient, which teaches more."""
+    network_counts = torch.tensor(label_counts) + 1.0
+    counts = torch.tensor(turn_counts) * network_counts.mean() / network_counts
+    offsets = (counts + _WEAK_PRIOR_CLASS_COUNT).log()
+    return _add_logit_offsets(
+        compute_losses, lambda batch_counts: offsets if len(batch_counts) == len(offsets) else None
+    )
+
+
+def _add_logit_offsets(
+    compute_losses: LossFunction, compute_offsets: Callable[[Tensor], Tensor | None]
+) -> LossFunction:
     def compute_corrected_losses(model: nn.Module, batch: Batch, generator: Generator) -> Tensor:
         with _LogitOffsetMode(compute_offsets):
             return compute_losses(model, batch, generator)

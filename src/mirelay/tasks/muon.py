@@ -53,7 +53,7 @@ class Muon(Optimizer):
             if min(update.shape) > MAX_ORTHOGONALIZED_RANK:
                 state["vectors"] = _clip_singular_values(update, state.get("vectors"))
             elif (factor := state.get("factor")) is None:
-                update = _orthogonalize(update, _ITERATION_COUNT)
+                update = _orthogonalize(update)
             else:
                 update = _orthogonalize(_multiply(update, factor.T), _WHITENED_ITERATION_COUNT)
         update = gradient.copy_(update.view_as(gradient))
@@ -61,7 +61,7 @@ class Muon(Optimizer):
         matrix.addcdiv_(update, norm, value=-rate * _UPDATE_RMS * math.sqrt(matrix.numel()))
 
 
-def _orthogonalize(matrix: Tensor, iteration_count: int) -> Tensor:
+def _orthogonalize(matrix: Tensor, iteration_count: int = _ITERATION_COUNT) -> Tensor:
     """Move the larger singular values close to 1, and amplify the others."""
     is_tall = matrix.shape[0] > matrix.shape[1]
     linear, cubic, quintic = _NEWTON_SCHULZ_COEFFICIENTS

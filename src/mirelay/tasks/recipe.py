@@ -7,6 +7,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta
 
+from mirelay.tasks.metric.settings import DEFAULT_METRIC_SETTINGS, MetricSettings
 from mirelay.tasks.task import (
     ClassifierTask,
     RecipeDefaultsTask,
@@ -17,6 +18,13 @@ from mirelay.tasks.task import (
 )
 
 _UNFITTED_LEARNING_RATE = 1e-3  # `fit_recipe` replaces it.
+_PRECONDITIONED_OPTIMIZERS = "natural", "whitened-muon"
+_PRECONDITIONED_DEFAULTS = {
+    "learning_rate": 1.0,
+    "warmup_step_count": 1,
+    "decay_version_count": 200,
+    "rebase_alpha": 0.9,
+}
 
 _Count = Annotated[int, Meta(ge=1, le=1 << 20)]
 
@@ -24,11 +32,14 @@ _Count = Annotated[int, Meta(ge=1, le=1 << 20)]
 class RecipeSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     """Stored in the ledger as JSON. journal/recipe.md has the measurements for the defaults."""
 
-    optimizer: Literal["task", "adamw", "muon"]
-    """`task` is the optimizer of the task's own `TrainingRecipe`."""
+    optimizer: Literal["task", "adamw", "muon", "natural", "whitened-muon"]
+    """`task` is the optimizer of the task's own `TrainingRecipe`. The last two use the metric."""
     learning_rate: Annotated[float, Meta(gt=0, le=100)] | None = None
     """The rate at version 0. None keeps the rates of the task's own optimizer."""
     batch_size: _Count = 32
+    update_example_count: _Count = 128
+    """A preconditioned optimizer accumulates batches until it has at most about this many."""
+    metric: MetricSettings = DEFAULT_METRIC_SETTINGS
     epoch_limit: _Count = 1
     full_epoch_example_count: _Count = 256
     """A smaller turn has proportionally fewer epochs, because it reveals more of each example."""
@@ -56,11 +67,16 @@ class RecipeSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw
         if self.learning_rate is None and self.optimizer != "task":
             raise ValueError(f"optimizer={self.optimizer!r} requires a learning_rate")
 
+    @property
+    def is_preconditioned(self) -> bool:
+        return self.optimizer in _PRECONDITIONED_OPTIMIZERS
+
     def count_max_steps(self, example_count: int) -> int:
         """Return the number of steps that `epoch_limit` allows."""
         epoch_share = min(1, example_count / self.full_epoch_example_count)
         epoch_count = max(1, self.epoch_limit * epoch_share)
-        return max(1, int(example_count * epoch_count / self.batch_size))
+        step_count = example_count * epoch_count / self.batch_size
+        return max(1, math.ceil(step_count) if self.is_preconditioned else int(step_count))
 
     def count_export_versions(self, head_version: int) -> int:
         """Return how many of the latest versions the exported model averages."""
@@ -91,7 +107,9 @@ def collect_settings(
         # They suit only the optimizer for which they were tuned.
         if overrides.get("optimizer") in (None, defaults["optimizer"]):
             fields = defaults
-    return fields | dict(overrides)
+    fields |= overrides
+    is_preconditioned = fields["optimizer"] in _PRECONDITIONED_OPTIMIZERS
+    return _PRECONDITIONED_DEFAULTS | fields if is_preconditioned else fields
 
 
 def create_recipe(

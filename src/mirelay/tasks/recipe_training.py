@@ -1,13 +1,23 @@
 """Trains with a `RecipeSettings`."""
 
+import math
+from collections.abc import Sequence
+
 import numpy as np
 from torch import nn
 from torch.optim import Optimizer
 
 from mirelay.tasks.distillation import add_distillation
 from mirelay.tasks.input_whitening import InputWhitening
-from mirelay.tasks.label_shift import compute_rate_share, correct_label_shift, count_labels
+from mirelay.tasks.label_shift import (
+    add_weak_label_offsets,
+    compute_rate_share,
+    correct_label_shift,
+    count_labels,
+)
+from mirelay.tasks.metric.metric import Metric, create_euclidean_metric
 from mirelay.tasks.optimizers import create_optimizer
+from mirelay.tasks.preconditioned import PreconditionedOptimizer
 from mirelay.tasks.recipe import RecipeSettings
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.session import TrainingSession
@@ -21,7 +31,7 @@ from mirelay.tasks.task import (
 )
 from mirelay.weights.model_weights import Weights
 
-_LABEL_SAMPLE_SIZE = 64
+_LABEL_SAMPLE_SIZE, _OFFSET_SAMPLE_SIZE = 64, 1024
 
 
 def create_recipe_loss(
@@ -31,7 +41,7 @@ def create_recipe_loss(
     compute_losses: LossFunction = task.compute_losses
     if recipe.uses_training_loss and isinstance(task, TrainingLossTask):
         compute_losses = task.create_training_loss(dataset, indices)
-    elif recipe.label_counts:
+    elif recipe.label_counts and not recipe.is_preconditioned:
         compute_losses = correct_label_shift(compute_losses, recipe.label_counts)
     if recipe.distillation_weight:
         compute_losses = add_distillation(compute_losses, recipe.distillation_weight)
@@ -50,19 +60,38 @@ def start_recipe_session(
     indices: Indices,
     *,
     seed: int,
+    metric: Metric | None = None,
     compute_losses: LossFunction | None = None,
 ) -> TrainingSession:
-    """Start a session for `run_recipe_step`. `compute_losses` replaces the recipe's loss."""
+    """Start a session for `run_recipe_step`. `compute_losses` replaces the recipe's loss.
+
+    Only a preconditioned optimizer reads `metric`. None stands for the Euclidean one.
+    """
     task, whitening, rate_share = runner.task, InputWhitening(), 1.0
     compute_losses = compute_losses or create_recipe_loss(task, recipe, dataset, indices)
     if recipe.optimizer == "muon":
         compute_losses = whitening.measure_first_batch(compute_losses)
     if recipe.label_counts:
-        sample = np.random.default_rng(0).permutation(indices)[:_LABEL_SAMPLE_SIZE]
+        sample_size = _OFFSET_SAMPLE_SIZE if recipe.is_preconditioned else _LABEL_SAMPLE_SIZE
+        sample = np.random.default_rng(0).permutation(indices)[:sample_size]
         turn_counts = count_labels(runner, parent, dataset, sample)
-        rate_share = compute_rate_share(turn_counts, recipe.label_counts)
+        if not recipe.is_preconditioned:
+            rate_share = compute_rate_share(turn_counts, recipe.label_counts)
+        elif turn_counts and not (recipe.uses_training_loss and isinstance(task, TrainingLossTask)):
+            counts = [count * len(indices) / len(sample) for count in turn_counts]
+            compute_losses = add_weak_label_offsets(compute_losses, counts, recipe.label_counts)
 
     def create_turn_optimizer(model: nn.Module) -> Optimizer:
+        if recipe.is_preconditioned and recipe.learning_rate:
+            step_count = math.ceil(len(indices) / recipe.batch_size)
+            return PreconditionedOptimizer(
+                model,
+                metric or create_euclidean_metric(parent.manifest),
+                runner.training_backend,
+                rate=recipe.learning_rate,
+                steps_per_update=step_count / math.ceil(len(indices) / recipe.update_example_count),
+                is_orthogonalized=recipe.optimizer == "whitened-muon",
+            )
         optimizer = create_optimizer(
             task, recipe, model, runner.training_backend, whitening.factors
         )
@@ -86,3 +115,29 @@ def start_recipe_session(
 def run_recipe_step(session: TrainingSession, recipe: RecipeSettings, version: int) -> None:
     """`version` is the number of the version on which the session was started or last rebased."""
     session.run_step(recipe.compute_rate_factor(session.step_count, version))
+
+
+def train_recipe_turn(
+    runner: ModelRunner,
+    recipe: RecipeSettings,
+    versions: Sequence[Weights],
+    head_version: int,
+    dataset: Dataset,
+    indices: Indices,
+    *,
+    metric: Metric | None,
+    seed: int = 0,
+) -> Weights:
+    """Spread a whole turn's steps over consecutive `versions`, with the last step on the last."""
+    step_count = recipe.count_max_steps(len(indices))
+    schedule = (np.arange(1, step_count + 1) * len(versions) - 1) // step_count
+    current = schedule[0]
+    with start_recipe_session(
+        runner, recipe, versions[current], dataset, indices, seed=seed, metric=metric
+    ) as session:
+        for target in schedule:
+            for index in range(current, target):
+                session.rebase(versions[index], versions[index + 1], recipe.rebase_alpha)
+            current = target
+            run_recipe_step(session, recipe, head_version)
+        return session.get_live_weights()

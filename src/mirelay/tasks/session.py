@@ -2,6 +2,7 @@
 
 import functools
 import logging
+import math
 from collections.abc import Callable
 from contextlib import AbstractContextManager, ExitStack, nullcontext
 from typing import Self
@@ -23,6 +24,7 @@ from mirelay.tasks.model_state import (
     rebase_model,
     refresh_weights,
 )
+from mirelay.tasks.preconditioned import PreconditionedOptimizer
 from mirelay.tasks.random_state import GlobalRandomState
 from mirelay.tasks.recomputation import recompute_cheap_tensors
 from mirelay.tasks.task import Batch, Dataset, Indices, LossFunction
@@ -71,6 +73,7 @@ class TrainingSession:
         self._checks_frozen_parameters = checks_frozen_parameters
         self.step_count = 0
         self._read_count = 0
+        self._batch_loss = 0.0
         self._skipped_indices: set[int] = set()
         self._requires_finite_losses = True
         self._dataset, self._indices, self._batch_size = dataset, indices, batch_size
@@ -125,7 +128,11 @@ class TrainingSession:
         for group, peak_rate in zip(optimizer.param_groups, self._peak_rates, strict=True):
             group["lr"] = peak_rate * rate_factor
         self.step_count += 1
-        indices = self._take_indices(self._batch_size)
+        count = self._batch_size
+        if isinstance(optimizer, PreconditionedOptimizer):  # Equal batches read each example once.
+            unread_count = len(self._unread_indices) or len(self._indices)
+            count = math.ceil(unread_count / math.ceil(unread_count / count))
+        indices = self._take_indices(count)
         if not self._train_finite_batch(indices):
             self._requires_finite_losses = False
             self._train_batch(indices)
@@ -145,7 +152,7 @@ class TrainingSession:
 
     def get_live_weights(self) -> Weights:
         """Return the weights without a copy. They are valid until the next step or rebase."""
-        weights, _ = self._get_state()
+        weights = self._apply_pending_gradients()
         refresh_weights(self._model, weights)
         if self._checks_frozen_parameters:
             check_frozen_parameters(self._model, weights)
@@ -156,7 +163,7 @@ class TrainingSession:
 
         An earlier snapshot as `destination` is overwritten, which avoids an allocation.
         """
-        weights, _ = self._get_state()
+        weights = self._apply_pending_gradients()
         snapshot = destination or weights.allocate_child()
         check_manifest(snapshot, weights.manifest)
         refresh_weights(self._model, snapshot)
@@ -211,7 +218,10 @@ class TrainingSession:
                         backpropagate_mean_loss(
                             compute_losses, optimizer, self._early_parameters, self._min_group_size
                         )
-                    apply_gradients(optimizer)
+                    if isinstance(optimizer, PreconditionedOptimizer):
+                        optimizer.add_batch(self._batch_loss)
+                    else:
+                        apply_gradients(optimizer)
                     return is_finite
                 compute_losses()
         except _NonFiniteLossError as error:
@@ -236,10 +246,17 @@ class TrainingSession:
         with self._backend.use_precision(), recomputation:
             losses = self._compute_losses(self._model, batch, self._generator)
         # `Tensor.isfinite` would be an unrecorded read, which disables early updates.
-        is_finite = np.isfinite(losses.tolist())
+        is_finite = np.isfinite(values := losses.tolist())
+        self._batch_loss = sum(values) / len(values)
         if self._requires_finite_losses and not is_finite.all():
             raise _NonFiniteLossError(is_finite)
         return losses
+
+    def _apply_pending_gradients(self) -> Weights:
+        weights, optimizer = self._get_state()
+        if isinstance(optimizer, PreconditionedOptimizer):
+            optimizer.step()
+        return weights
 
     def _get_state(self) -> tuple[Weights, Optimizer]:
         if self._state is None:

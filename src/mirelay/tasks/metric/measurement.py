@@ -2,15 +2,14 @@
 
 import math
 import statistics
-from typing import Annotated
 
-import msgspec
 import numpy as np
 import torch
 from torch import nn
 
 from mirelay.tasks.metric.covariance import CovarianceSum
 from mirelay.tasks.metric.metric import Metric, TensorMetric, get_matrix_shape
+from mirelay.tasks.metric.settings import DEFAULT_METRIC_SETTINGS, MetricSettings
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Batch, Dataset, Indices, TaskError
 from mirelay.weights.manifest import TensorRole
@@ -18,15 +17,6 @@ from mirelay.weights.model_weights import Weights
 
 _MAX_BATCH_SIZE = 16
 _MAX_VECTOR_RANK = 8  # Each batch gives a vector's covariance only one sample.
-
-
-class MetricSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
-    input_strength: Annotated[float, msgspec.Meta(ge=0, le=1e4)] = 30.0
-    output_strength: Annotated[float, msgspec.Meta(ge=0, le=1e4)] = 3.0
-    rank: Annotated[int, msgspec.Meta(ge=1, le=4096)] = 128
-
-
-DEFAULT_METRIC_SETTINGS = MetricSettings()
 
 
 def measure_metric(

@@ -1,0 +1,108 @@
+"""The preconditioned optimizers in a training session."""
+
+from unittest import mock
+
+import numpy as np
+import pytest
+import torch
+from msgspec.structs import replace
+
+from mirelay.tasks.backend import Backend
+from mirelay.tasks.metric.measurement import measure_metric
+from mirelay.tasks.recipe import create_recipe
+from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session, train_recipe_turn
+from mirelay.tasks.registry import load_task
+from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.task import TaskError
+from tests.tasks.test_recipe import ClusterDataset
+
+DATASET = ClusterDataset(1600)
+
+
+class Network:
+    def __init__(self, **overrides):
+        self.runner = ModelRunner(load_task("tests.tasks.test_recipe:PlainTask", {}))
+        fields = {"optimizer": "natural", "learning_rate": 0.1} | overrides
+        self.recipe = create_recipe(self.runner.task, fields)
+        self.weights = self.runner.create_initial_weights(0)
+        self.metric = measure_metric(self.runner, self.weights, DATASET, np.arange(512))
+
+    def train_turn(self, indices, **changes):
+        recipe = replace(self.recipe, **changes)
+        return train_recipe_turn(
+            self.runner, recipe, [self.weights], 0, DATASET, indices, metric=self.metric
+        )
+
+
+@pytest.mark.parametrize("optimizer", ["natural", "whitened-muon"])
+def test_small_update_lowers_the_loss_by_the_rate(optimizer):
+    network, indices = Network(optimizer=optimizer, learning_rate=0.001), np.arange(96)
+    before, after = (
+        network.runner.compute_losses(weights, DATASET, indices).mean()
+        for weights in (network.weights, network.train_turn(indices))
+    )
+    assert 1 - after / before == pytest.approx(0.001, rel=0.05)
+
+
+@pytest.mark.parametrize("optimizer", ["natural", "whitened-muon"])
+@pytest.mark.parametrize("precision", ["float32", "bfloat16"])
+def test_one_pass_generalizes(optimizer, precision):
+    network = Network(optimizer=optimizer, update_example_count=128)
+    network.runner.training_backend = Backend(precision=precision)
+    trained, held_out = network.train_turn(np.arange(1200)), np.arange(1200, 1600)
+    # Predicting only the class frequencies has a loss of 1.07.
+    assert network.runner.compute_losses(trained, DATASET, held_out).mean() < 0.8
+
+
+def test_batch_size_does_not_change_an_update():
+    network = Network()
+    whole, accumulated = (network.train_turn(np.arange(96), batch_size=size) for size in (96, 8))
+    np.testing.assert_allclose(accumulated.parameters, whole.parameters, atol=1e-5)
+
+
+@pytest.mark.parametrize("example_count", [5, 97, 129, 401])
+def test_turn_reads_each_example_once_in_equal_batches(example_count):
+    network = Network()
+    with mock.patch.object(DATASET, "load_batch", wraps=DATASET.load_batch) as load_batch:
+        network.train_turn(np.arange(example_count))
+    batches = [call.args[0] for call in load_batch.call_args_list]
+    assert np.concatenate(batches).tolist() == list(range(example_count))
+    assert np.ptp([len(batch) for batch in batches]) <= 1
+
+
+def test_interrupted_turn_keeps_its_accumulated_gradient():
+    network = Network()
+    arguments = network.runner, network.recipe, network.weights, DATASET, np.arange(128)
+    with start_recipe_session(*arguments, seed=0, metric=network.metric) as session:
+        run_recipe_step(session, network.recipe, 0)
+        expected = network.train_turn(np.arange(session.used_example_count))
+        assert not np.array_equal(expected.parameters, network.weights.parameters)
+        for weights in (session.take_snapshot(), session.get_live_weights()):
+            np.testing.assert_allclose(weights.parameters, expected.parameters, atol=1e-6)
+
+
+def test_label_offset_limits_the_harm_of_a_skewed_turn():
+    network = Network()
+    network.weights = network.train_turn(np.arange(800))
+    skewed = np.append(np.flatnonzero(DATASET.labels == 1)[-100:], np.arange(800, 816))
+    plain, corrected = (
+        network.runner.compute_mean_loss(
+            network.train_turn(skewed, label_counts=counts, learning_rate=0.4), DATASET
+        )
+        for counts in ((), (1000, 200, 200, 200))
+    )
+    assert corrected < plain
+
+
+def test_negative_loss_names_the_alternative():
+    network = Network()
+
+    def compute_losses(model, batch, generator):
+        return -torch.sigmoid(model(batch["x"])[:, 0])
+
+    arguments = network.runner, network.recipe, network.weights, DATASET, np.arange(64)
+    with (
+        start_recipe_session(*arguments, seed=0, compute_losses=compute_losses) as session,
+        pytest.raises(TaskError, match="optimizer='adamw'"),
+    ):
+        session.run_step()
