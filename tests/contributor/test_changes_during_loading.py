@@ -15,6 +15,7 @@ from mirelay.contributor.trainer import Trainer
 from mirelay.contributor.work import WorkOptions
 from mirelay.contributor.worker import Worker
 from mirelay.tasks.example_ids import list_example_ids
+from mirelay.tasks.task import TaskError
 from mirelay.tasks.text import dataset as text_dataset
 from tests.tasks.photo_files import create_image
 
@@ -147,4 +148,27 @@ async def test_file_that_existed_only_during_a_turns_load_is_dropped_afterwards(
     await worker.refresh_dataset(ignores_new_files=True)
     assert custom_loader.load_count == 2
     await worker.load_trainer()
+    assert len(worker.trainer.indices) == 3 * 128
+
+
+@pytest.mark.parametrize("is_custom_task", [False, True])
+async def test_failed_load_is_repeated_without_the_removed_files(
+    create_worker, monkeypatch, is_custom_task
+):
+    if is_custom_task:
+        monkeypatch.setattr(data_stamps, "_SCANNING_TASK_NAMES", ())
+    worker, paths = create_worker("next-byte")
+    await worker.load_trainer()
+    paths[0].unlink()
+
+    def save_and_fail(path):
+        paths.append(write_file(path, "next-byte", 9))
+        raise TaskError("9.txt is incomplete")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(worker.trainer.runner.task, "load_dataset", save_and_fail)
+        with pytest.raises(TaskError, match="incomplete"):
+            await worker.refresh_dataset(ignores_new_files=True)
+    paths[-1].unlink()
+    await worker.refresh_dataset(ignores_new_files=True)
     assert len(worker.trainer.indices) == 3 * 128
