@@ -1,0 +1,127 @@
+"""The gradient of the secret loss, which serves many turns (journal/bounded-gate.md)."""
+
+from typing import NamedTuple
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+from torch.nn import functional
+
+from mirelay.tasks.format1_task import Format1Task
+from mirelay.tasks.logits import transform_logits
+from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.task import Batch, Dataset, Indices, LossFunction
+from mirelay.weights.model_weights import FloatArray, Weights
+
+GRADIENT_INTERVAL = 8
+ANCHOR_VERSION_COUNT = 8
+
+_MAX_EXAMPLE_COUNT = 4096
+_BIAS_PENALTY = 0.5  # Keeps the bias of a class without secret examples finite.
+_MAX_ITERATION_COUNT = 20
+_MAX_LOGIT_COUNT = 1 << 23
+
+
+class SecretGradient(NamedTuple):
+    raw: FloatArray
+    calibrated: FloatArray
+    """Of `fit_calibrated_loss`."""
+    example_count: int
+
+
+def compute_secret_gradient(
+    runner: ModelRunner, anchor: Weights, secret_data: Dataset, generator: np.random.Generator
+) -> SecretGradient:
+    """`anchor` is the mean of the last `ANCHOR_VERSION_COUNT` versions."""
+    indices = generator.permutation(len(secret_data))[:_MAX_EXAMPLE_COUNT]
+    arguments = runner, anchor, secret_data, indices
+    raw = calibrated = compute_mean_gradient(*arguments, runner.task.compute_losses)
+    if (compute_losses := fit_calibrated_loss(*arguments)) != runner.task.compute_losses:
+        calibrated = compute_mean_gradient(*arguments, compute_losses)
+    return SecretGradient(raw, calibrated, len(indices))
+
+
+def compute_mean_gradient(
+    runner: ModelRunner,
+    weights: Weights,
+    dataset: Dataset,
+    indices: Indices,
+    compute_losses: LossFunction,
+) -> FloatArray:
+    """Return the gradient of the mean loss, in the layout of `weights.parameters`.
+
+    A non-finite element of a batch's gradient counts as 0. So does the whole gradient of a task of
+    format 1 whose loss is not differentiable.
+    """
+    result, slices = np.zeros_like(weights.parameters), weights.manifest.parameter_slices
+    total, generator = torch.from_numpy(result), torch.Generator().manual_seed(0)
+
+    def add_batch(model: nn.Module, batch: Batch) -> None:
+        parameters = [model.get_parameter(name) for name in slices]
+        try:
+            with torch.enable_grad():
+                loss = compute_losses(model, batch, generator).sum() / len(indices)
+            gradients = torch.autograd.grad(loss, parameters, materialize_grads=True)
+        except RuntimeError:
+            if isinstance(runner.task, Format1Task):
+                return
+            raise
+        for span, gradient in zip(slices.values(), gradients, strict=True):
+            total[span] += gradient.nan_to_num(0, 0, 0).flatten().cpu()
+
+    # A backward pass needs the memory of a training step.
+    batches = np.array_split(indices, -(-len(indices) // runner.task.recipe.batch_size))
+    runner.map_batches(weights, map(dataset.load_batch, batches), add_batch)
+    return result
+
+
+def fit_calibrated_loss(
+    runner: ModelRunner, weights: Weights, dataset: Dataset, indices: Indices
+) -> LossFunction:
+    """Return the task's loss with the temperature and class biases that suit the examples best.
+
+    Its gradient ignores a change in confidence or in class frequencies. A loss without a
+    cross-entropy, or with several class counts, is returned unchanged.
+    """
+    calls: list[tuple[Tensor, Tensor]] = []
+
+    def record_logits(logits: Tensor, labels: Tensor) -> Tensor:
+        is_labelled = (labels >= 0) & (labels < logits.shape[1])  # Not `ignore_index`.
+        is_labelled &= logits.isfinite().all(dim=1)
+        calls.append((logits[is_labelled].float().cpu(), labels[is_labelled].cpu()))
+        return logits
+
+    record_losses = transform_logits(runner.task.compute_losses, record_logits)
+    generator = torch.Generator().manual_seed(0)
+    for batch in runner.load_batches(dataset, indices):
+        runner.map_batches(
+            weights, [batch], lambda model, batch: record_losses(model, batch, generator)
+        )
+        if len({logits.shape[1] for logits, _ in calls}) != 1:
+            return runner.task.compute_losses
+        if sum(logits.numel() for logits, _ in calls) >= _MAX_LOGIT_COUNT:
+            break
+    scale, biases = _fit_scale_and_biases(*map(torch.cat, zip(*calls, strict=True)))
+    return transform_logits(
+        runner.task.compute_losses,
+        lambda logits, _: scale * logits.float() + biases.to(logits.device),
+    )
+
+
+def _fit_scale_and_biases(logits: Tensor, labels: Tensor) -> tuple[float, Tensor]:
+    # In these units, each bias has about the curvature of the scale.
+    units = (len(labels) / (labels.bincount(minlength=logits.shape[1]) + 1)).sqrt()
+    scale, biases = torch.ones((), requires_grad=True), torch.zeros_like(units, requires_grad=True)
+    optimizer = torch.optim.LBFGS(
+        [scale, biases], max_iter=_MAX_ITERATION_COUNT, line_search_fn="strong_wolfe"
+    )
+
+    def compute_objective() -> Tensor:
+        optimizer.zero_grad()
+        penalty = _BIAS_PENALTY * (units * biases).square().sum() / len(labels)
+        objective = functional.cross_entropy(scale * logits + units * biases, labels) + penalty
+        torch.autograd.backward(objective)
+        return objective
+
+    optimizer.step(compute_objective)  # type: ignore[no-untyped-call]
+    return float(scale.detach()), units * biases.detach()
