@@ -1,9 +1,12 @@
-"""Compares training steps of `chat` or `speech` with a plain loop that trains the same layers.
+"""Compares a pretrained task's training steps with a plain loop that trains the same layers.
 
-python benchmarks/frozen_prefix.py network.toml float32|bfloat16
+python benchmarks/frozen_prefix.py chat HuggingFaceTB/SmolLM2-135M-Instruct training.jsonl
 """
 
-import sys
+import argparse
+import json
+import pkgutil
+import tempfile
 import time
 from pathlib import Path
 
@@ -11,39 +14,49 @@ import numpy as np
 import torch
 import transformers
 
-from mirelay.operator.initial_model import load_model
-from mirelay.operator.specification import NetworkSpecification
-from mirelay.operator.staged_inputs import stage_inputs
-from mirelay.protocol.config_files import load_config
 from mirelay.tasks.backend import Backend
+from mirelay.tasks.checkpoint import load_checkpoint
 from mirelay.tasks.heap import retain_freed_memory
+from mirelay.tasks.pretrained.sources import ModelSource, download_model
+from mirelay.tasks.pretrained.tuning import configure_tuning
 from mirelay.tasks.recipe import create_recipe
 from mirelay.tasks.recipe_training import start_recipe_session
+from mirelay.tasks.registry import MODEL_IMPORTERS, load_task
+from mirelay.tasks.runner import ModelRunner
 
-STEP_COUNT, ROUND_COUNT = 6, 3
+
+def create_plain_inputs(batch):
+    if "images" in batch:
+        pixels = batch["images"].permute(0, 3, 1, 2) / 127.5 - 1
+        return {"pixel_values": pixels, "labels": batch["labels"]}
+    tokens = batch["tokens"].long()
+    labels = tokens.where(batch["is_target"], -100)
+    if not batch["samples"].numel():
+        return {"input_ids": tokens, "labels": labels, "use_cache": False}
+    features = transformers.WhisperFeatureExtractor()(
+        list(batch["samples"].numpy() / 32768), sampling_rate=16_000, return_tensors="pt"
+    )
+    return dict(features, decoder_input_ids=tokens[:, :-1], labels=labels[:, 1:], use_cache=False)
 
 
-def create_plain_step(task, dataset, indices, precision):
-    auto_class = getattr(transformers, task.auto_class_name)
-    model = auto_class.from_pretrained(task.backbone.name, dtype=torch.float32)
-    model.requires_grad_(False)
-    for name in task.trainable_modules:
-        model.get_submodule(name).requires_grad_(True)
+def create_plain_step(task, directory, batches, precision):
+    """Its inputs are prepared in advance, as by a data loader on another core."""
+    if hasattr(task, "class_names"):
+        model = transformers.AutoModelForImageClassification.from_pretrained(
+            directory, num_labels=len(task.class_names), ignore_mismatched_sizes=True
+        )
+    else:
+        model = getattr(transformers, task.auto_class_name).from_pretrained(directory)
+    model = configure_tuning(
+        model.float(), task.trainable_modules, task.lora_rank, trains_head=task.trains_head
+    )
     parameters = [item for item in model.parameters() if item.requires_grad]
     optimizer = torch.optim.AdamW(parameters, 1e-4, fused=True)
-    extractor = transformers.WhisperFeatureExtractor()
+    inputs = list(map(create_plain_inputs, batches))
 
     def run_step(index):
-        batch = dataset.load_batch(indices.reshape(STEP_COUNT, -1)[index])
-        tokens = batch["tokens"].long()
-        labels = tokens.where(batch["is_target"], -100)
-        inputs = {"input_ids": tokens, "labels": labels}
-        if task.name == "speech":
-            samples = list(batch["samples"].numpy() / 32768)
-            inputs = dict(extractor(samples, sampling_rate=16_000, return_tensors="pt"))
-            inputs |= {"decoder_input_ids": tokens[:, :-1], "labels": labels[:, 1:]}
         with torch.autocast("cpu", enabled=precision == "bfloat16"):
-            loss = model(**inputs, use_cache=False).loss
+            loss = model(**inputs[index]).loss
         loss.backward()
         optimizer.step()
         optimizer.zero_grad()
@@ -51,36 +64,60 @@ def create_plain_step(task, dataset, indices, precision):
     return run_step
 
 
-def measure_step_seconds(run_step):
+def measure_step_seconds(run_step, step_count):
     run_step(0)
     start_time = time.perf_counter()
-    for index in range(1, STEP_COUNT):
+    for index in range(1, step_count):
         run_step(index)
-    return (time.perf_counter() - start_time) / (STEP_COUNT - 1)
+    return (time.perf_counter() - start_time) / (step_count - 1)
 
 
-def compare_loops(specification, precision):
-    runner, weights = load_model(specification)
-    runner.training_backend = runner.evaluation_backend = Backend(precision=precision)
-    task, recipe = runner.task, create_recipe(runner.task)
-    dataset = task.load_dataset(specification.training_data)
-    indices = np.arange(STEP_COUNT * recipe.batch_size)
-    run_plain_step = create_plain_step(task, dataset, indices, precision)
+def import_task(arguments, checkpoint):
+    name, data = arguments.model, arguments.data
+    source = ModelSource(Path(name), "local") if Path(name).is_dir() else download_model(name)
+    options = arguments.task_options
+    if arguments.task == "photo-classes":
+        options["class_names"] = sorted(path.name for path in data.iterdir())
+    import_model = pkgutil.resolve_name(MODEL_IMPORTERS[arguments.task])
+    options = import_model(source, options, checkpoint, 0, data)
+    runner = ModelRunner(load_task(arguments.task, options))
+    runner.training_backend = runner.evaluation_backend = Backend(precision=arguments.precision)
+    return source, runner, load_checkpoint(runner, checkpoint, 0), runner.task.load_dataset(data)
+
+
+def compare_loops(arguments, source, runner, weights, dataset):
+    task, step_count = runner.task, arguments.step_count
+    recipe = create_recipe(task, {"optimizer": "adamw", "learning_rate": 1e-4})
+    indices = np.random.default_rng(0).permutation(len(dataset))[: step_count * recipe.batch_size]
+    batches = map(dataset.load_batch, indices.reshape(step_count, recipe.batch_size))
+    run_plain_step = create_plain_step(task, source.directory, batches, arguments.precision)
 
     def measure_session():
         with start_recipe_session(runner, recipe, weights, dataset, indices, seed=0) as session:
-            return measure_step_seconds(lambda _: session.run_step())
+            return measure_step_seconds(lambda _: session.run_step(), step_count)
 
-    for _ in range(ROUND_COUNT):
+    for _ in range(arguments.round_count):
         task.prefix_cache.clear_entries()
-        seconds = {"plain": measure_step_seconds(run_plain_step), "uncached": measure_session()}
-        runner.compute_losses(weights, dataset, indices)
-        seconds["cached"] = measure_session()
+        seconds = {"plain": measure_step_seconds(run_plain_step, step_count)}
+        seconds |= {"uncached": measure_session(), "cached": measure_session()}
         rates = (f"{name} {recipe.batch_size / value:.1f}" for name, value in seconds.items())
         print("Examples per second:", ", ".join(rates), flush=True)
 
 
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("task", choices=MODEL_IMPORTERS)
+    parser.add_argument("model", help="A name on the hub, or a directory.")
+    parser.add_argument("data", type=Path)
+    parser.add_argument("--task-options", type=json.loads, default={})
+    parser.add_argument("--precision", choices=("float32", "bfloat16"), default="bfloat16")
+    parser.add_argument("--step-count", type=int, default=6)
+    parser.add_argument("--round-count", type=int, default=3)
+    return parser.parse_args()
+
+
 if __name__ == "__main__":
     retain_freed_memory()
-    with stage_inputs(load_config(Path(sys.argv[1]), NetworkSpecification)) as staged:
-        compare_loops(staged, sys.argv[2])
+    with tempfile.TemporaryDirectory() as directory_name:
+        parsed = parse_arguments()
+        compare_loops(parsed, *import_task(parsed, Path(directory_name, "checkpoint")))

@@ -113,7 +113,7 @@ def test_saved_variant_and_its_pack_equal_the_clean_file(task, tmp_path, name, t
 
 
 def test_plain_text_is_trained_whole_without_private_files(task, tmp_path):
-    text = " ".join(map(str, range(100)))
+    text = ", ".join(map(str, range(100)))
     (tmp_path / "a.md").write_text(text)
     write_records(tmp_path / "b.jsonl", {"text": "More"})
     (tmp_path / ".hidden.txt").write_text("Hidden")

@@ -14,12 +14,9 @@ from pathlib import Path
 import torch
 from blake3 import blake3
 from torch import Tensor, nn
-from torch.nn.utils.rnn import pad_sequence
 
 from mirelay.tasks.pretrained.frozen_layers import compute_output, find_prefix, skip_modules
 from mirelay.weights.model_weights import Array, get_little_endian_bytes
-
-Rows = list[int] | slice
 
 _MAX_BYTES = 8 << 30
 _MAX_DISK_SHARE = 0.25  # Of the free space.
@@ -68,25 +65,26 @@ class PrefixCache:
         self,
         model: nn.Module,
         inputs: Tensor | Sequence[Tensor],
-        run_rows: Callable[[Rows], Tensor],
-        lengths: Sequence[int] | None = None,
+        run_rows: Callable[[list[int]], Tensor],
+        split_output: Callable[[Tensor, list[int]], Sequence[Tensor]] = lambda item, _: list(item),
+        join_outputs: Callable[[list[Tensor]], Tensor] = torch.stack,
     ) -> Tensor:
-        """Return `run_rows(slice(None))`, which must call the model once, on those rows.
+        """Return the result of `run_rows` for all rows. It must call the model once.
 
-        `inputs` has all that the frozen layers read of each row. `lengths` excludes their padding.
+        `inputs` has all that the frozen layers read of each row. `split_output` converts their
+        output for some rows to one tensor per row, and `join_outputs` converts those of all back.
         """
+        all_rows = list(range(len(inputs)))
         if not (names := self._prefix_names.get(self._frozen_hashes.get(model, b""))):
-            return run_rows(slice(None))
+            return run_rows(all_rows)
         modules = list(map(model.get_submodule, names))
 
-        def compute_rows(rows: list[int]) -> list[Tensor]:
-            outputs = compute_output(model, modules[-1], lambda: run_rows(rows))
-            stops = [lengths[row] if lengths else None for row in rows]
-            return [output[:stop] for output, stop in zip(outputs, stops, strict=True)]
+        def compute_rows(rows: list[int]) -> Sequence[Tensor]:
+            return split_output(compute_output(model, modules[-1], lambda: run_rows(rows)), rows)
 
         outputs = self.get_outputs(model, names[-1], inputs, compute_rows)
-        with skip_modules(modules, pad_sequence(outputs, batch_first=True).float()):
-            return run_rows(slice(None))
+        with skip_modules(modules, join_outputs(outputs).float()):
+            return run_rows(all_rows)
 
     def get_outputs(
         self,

@@ -18,7 +18,8 @@ from mirelay.tasks.pretrained.verification import (
     reject_adapter,
     sample_indices,
 )
-from mirelay.tasks.sequences.task import SequenceTask, compute_cross_entropy
+from mirelay.tasks.sequences.cross_entropy import compute_cross_entropy
+from mirelay.tasks.sequences.task import SequenceTask
 from mirelay.tasks.task import Batch
 
 

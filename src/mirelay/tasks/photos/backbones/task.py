@@ -11,7 +11,6 @@ from mirelay.tasks.photos.backbones.libraries import LIBRARIES
 from mirelay.tasks.photos.options import PhotoBackbone, PhotoClassOptions
 from mirelay.tasks.photos.preset_tasks import PhotoClassTask
 from mirelay.tasks.pretrained.backbone import ALL_MODULES
-from mirelay.tasks.pretrained.prefix_cache import Rows
 from mirelay.tasks.pretrained.task import PretrainedTask
 from mirelay.tasks.task import Batch
 
@@ -58,7 +57,7 @@ class BackboneTask(PretrainedTask, PhotoClassTask):
         images = batch["images"]
         mean, std = torch.tensor([self.backbone.mean, self.backbone.std], device=images.device)
 
-        def run_rows(rows: Rows) -> Tensor:
+        def run_rows(rows: list[int]) -> Tensor:
             logits: Tensor = model((images[rows] / 255).sub_(mean).div_(std).permute(0, 3, 1, 2))
             return logits
 
