@@ -11,13 +11,12 @@ from mirelay.tasks.sequences.examples import UnusableError
 
 SAMPLE_RATE = 16_000
 SAMPLE_SCALE = 1 << 15
-MAX_SECONDS = 30
 
 # Other formats, such as playlists, can make FFmpeg open further files or URLs.
 _OPTIONS = {"format_whitelist": "wav,flac,mp3,mov,aac,ogg,matroska,aiff"}
 
 
-def decode_audio(path: Path) -> NDArray[np.int16]:
+def decode_audio(path: Path, max_seconds: int = 30) -> NDArray[np.int16]:
     """Return the mean of the channels at `SAMPLE_RATE`. The content determines the format."""
     av = import_extra("av")
     resampler = av.AudioResampler("fltp", rate=SAMPLE_RATE)
@@ -30,8 +29,8 @@ def decode_audio(path: Path) -> NDArray[np.int16]:
                 for resampled in resampler.resample(frame):
                     chunks.append(resampled.to_ndarray().mean(axis=0))
                     sample_count += resampled.samples
-                if sample_count > MAX_SECONDS * SAMPLE_RATE:
-                    raise UnusableError(f"longer than {MAX_SECONDS} s")
+                if sample_count > max_seconds * SAMPLE_RATE:
+                    raise UnusableError(f"longer than {max_seconds} s")
     except (av.FFmpegError, ValueError) as error:
         raise UnusableError("damaged, or not a supported audio format") from error
     if not any(chunk.any() for chunk in chunks):

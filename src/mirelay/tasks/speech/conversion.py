@@ -44,6 +44,7 @@ def import_model(
         conversion.check_tokenizer(tokenizer := processor.tokenizer, model)
         fields = conversion.derive_options(source, model, task_options, checkpoint)
         fields["max_length"] = model.config.max_target_positions
+        fields["max_seconds"] = processor.feature_extractor.chunk_length
         fields["end_token_id"] = tokenizer.eos_token_id
         settings, processor_file = model.generation_config, Path(fields["processor_file"])
         if getattr(settings, "is_multilingual", False):

@@ -90,7 +90,8 @@ class SpeechReader(ExampleReader):
         if len(tokens) > options.max_length:
             raise UnusableError(f"its transcript exceeds the model's {options.max_length} tokens")
         is_target = np.arange(len(tokens)) >= len(options.prompt_token_ids)
-        if not self._add_example(Example(tokens, is_target, decode_audio(path))):
+        samples = decode_audio(path, options.max_seconds)
+        if not self._add_example(Example(tokens, is_target, samples)):
             raise UnusableError("a copy of another recording")
 
 

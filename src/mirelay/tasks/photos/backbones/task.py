@@ -62,5 +62,5 @@ class BackboneTask(PretrainedTask, PhotoClassTask):
             return logits
 
         if model.training and not self._view_count:
-            return run_rows(slice(None))
+            return run_rows(list(range(len(images))))
         return self.prefix_cache.run_model(model, images, run_rows)
