@@ -204,12 +204,23 @@ class LedgerDriver:
         report = commands.ReportEvaluation(turn_id, self.hash_turn(turn_id), evaluation)
         return self.send(VALIDATORS[1], report)
 
-    def change_recipe(self, recipe_json="{}", calibration_json="{}"):
+    def create_steering_report(self, version=None, **fields):
+        """By default, it is measured at the head and changes nothing."""
+        state = self.state
+        record = state.head if version is None else state.versions[version]
+        steering = replace(state.steering, version=record.version, **fields)
+        turn_id, revisions = record.turn_id or 0, (state.steering_revision + 1, state.recipe_revision)
+        return commands.ReportSteering(turn_id, self.hash_turn(turn_id), *revisions, steering)
+
+    def report_steering(self, version=None, **fields):
+        return self.send(VALIDATORS[1], self.create_steering_report(version, **fields))
+
+    def change_recipe(self, recipe_json="{}", calibration_json="{}", steering=msgspec.UNSET):
         revision, record = (
             self.state.recipe_revision + 1,
             RecipeRecord(recipe_json, calibration_json),
         )
-        return self.send(OPERATOR, commands.ChangeRecipe(revision, record, ""))
+        return self.send(OPERATOR, commands.ChangeRecipe(revision, record, "", steering))
 
     def change_parameters(self, **changes):
         parameters = replace(self.state.parameters, **changes)

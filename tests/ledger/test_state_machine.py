@@ -213,6 +213,7 @@ class LedgerMachine(RuleBasedStateMachine):
             self.finish_newest_pending_turn(key, GateDecision.ACCEPT)
             if version := self.driver.state.head.version:
                 self.driver.report_evaluation(version)
+                self.driver.report_steering()
 
     @rule(elapsed_ms=st.sampled_from([1, TURN_TIMEOUT_MS, WINDOW_MS - 1, WINDOW_MS]))
     def advance_time(self, elapsed_ms):

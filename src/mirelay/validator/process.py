@@ -5,9 +5,9 @@ import logging
 import time
 from collections.abc import AsyncIterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import asynccontextmanager, nullcontext
+from contextlib import ExitStack, asynccontextmanager
 from pathlib import Path
-from typing import NoReturn
+from typing import NoReturn, Protocol
 
 import numpy as np
 from blake3 import blake3
@@ -22,6 +22,7 @@ from mirelay.client.errors import (
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.task_files import fetch_task
 from mirelay.protocol.api import Job, JobKind
+from mirelay.protocol.commands import ValidatorRequest
 from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Genesis, TaskSpecification
@@ -45,6 +46,8 @@ from mirelay.validator.history import HistoryReader
 from mirelay.validator.jobs import JobRunner
 from mirelay.validator.secret_data import has_rotated_data
 from mirelay.validator.segments import SegmentPrefetcher
+from mirelay.validator.steering import SteeringRunner
+from mirelay.validator.terms import TermsReader
 from mirelay.validator.usage import UsageRecorder
 from mirelay.validator.versions import RecentWeights, VersionReader
 from mirelay.validator.worker import Worker
@@ -53,7 +56,8 @@ _HEAD_POLL_INTERVAL_S = 2.0  # A gate replays the versions since the last poll i
 _LEASE_RENEWAL_S = 1.0
 _RETRY_DELAY_S = 1.0
 _SNAPSHOT_TEST_DURATION_S = 60.0
-_OBSOLETE_VERDICT_CODES = (ErrorCode.TURN_CLOSED, ErrorCode.STATE_CONFLICT)
+# A new leader can lack an upload. It then offers the job again.
+_OBSOLETE_VERDICT_CODES = (ErrorCode.TURN_CLOSED, ErrorCode.STATE_CONFLICT, ErrorCode.SEGMENT_MISSING)
 _FATAL_ERRORS = (RequestError, HistoryDivergedError, UpgradeRequiredError)
 _NETWORK_ERRORS = (NetworkUnavailableError, InvalidResponseError)
 _GATE_KINDS = (JobKind.GATE,)
@@ -61,6 +65,12 @@ _STEERING_KINDS = (JobKind.STEERING,)
 _REVIEW_KINDS = tuple(kind for kind in JobKind if kind not in _GATE_KINDS + _STEERING_KINDS)
 
 _logger = logging.getLogger(__name__)
+
+
+class _Runner(Protocol):
+    worker: Worker
+
+    async def run_job(self, job: Job) -> ValidatorRequest: ...
 
 
 async def run_validator(config: ValidatorConfig, observer: Observer | None = None) -> None:
@@ -71,6 +81,7 @@ async def run_validator(config: ValidatorConfig, observer: Observer | None = Non
         lock_directory(config.data_directory),
         ThreadPoolExecutor(1, "gate") as gate_executor,
         ThreadPoolExecutor(1, "review") as review_executor,
+        ThreadPoolExecutor(1, "steering") as steering_executor,
     ):
         is_reachable = not has_learned_urls(config)
         while not is_reachable:  # A restore can have lost the moves of all replicas.
@@ -88,6 +99,7 @@ async def run_validator(config: ValidatorConfig, observer: Observer | None = Non
             workers = (
                 Worker(config, task, gate_executor),
                 Worker(config, task, review_executor),
+                Worker(config, task, steering_executor),
             )
             await _Validator(config, key, client, genesis, workers).serve_network()
 
@@ -101,13 +113,14 @@ class _Validator:
         key: SigningKey,
         client: NetworkClient,
         genesis: Genesis,
-        workers: tuple[Worker, Worker],
+        workers: tuple[Worker, Worker, Worker],
     ) -> None:
         self._directory = config.data_directory
         self._secret_path = config.secret_data
         self._key = key
         self._client = client
-        self._gate_worker, self._review_worker = workers
+        self._workers = workers
+        self._gate_worker, self._review_worker, self._steering_worker = workers
         self._recent = RecentWeights(genesis.weights.size_bytes)
         self._history = HistoryReader(client)
         self._head_reader = self._create_reader("weights", updates_recent=True)
@@ -129,17 +142,24 @@ class _Validator:
         follower = self._follower = self._create_follower()
         gates = JobRunner(client, gate_worker, gate_worker, self._head_reader, segments, follower)
         reviews = JobRunner(client, review_worker, gate_worker, review_reader, segments, follower)
+        terms = TermsReader(client, self._directory / "metrics", gate_worker.runner.manifest)
+        steering_reader = self._create_reader("steering-weights")
+        steering = SteeringRunner(client, self._key, self._steering_worker, steering_reader, terms)
+        await self._wait_for_secret(steering.worker)
         # The leader assigns turns once a validator polls, so the first poll waits for the replay.
         await self._prepare_gates(gates)
         review_worker.copy_backend(gate_worker)
+        steering.worker.copy_backend(gate_worker)
         _logger.info("Ready for jobs.")
         usage = UsageRecorder(self._directory)
         try:
             await run_until_first_exit(
                 self._follow_head(),
+                self._prefetch_terms(terms),
                 self._prefetch_segments(),
                 self._serve_jobs(gates, _GATE_KINDS, usage),
                 self._serve_jobs(reviews, _REVIEW_KINDS, usage),
+                self._serve_jobs(steering, _STEERING_KINDS, usage),
             )
         finally:
             await segments.discard_segments()
@@ -198,6 +218,12 @@ class _Validator:
                     self._is_gating.clear()
                 await asyncio.sleep(_HEAD_POLL_INTERVAL_S)
 
+    async def _prefetch_terms(self, terms: TermsReader) -> NoReturn:
+        while True:
+            async with _suppress_transient_error("Prefetching the metric"):
+                await terms.fetch_terms()
+                await asyncio.sleep(_HEAD_POLL_INTERVAL_S)
+
     async def _prefetch_segments(self) -> NoReturn:
         while True:
             await self._is_gating.wait()
@@ -207,7 +233,7 @@ class _Validator:
                 await self._segments.discard_segments()
 
     async def _serve_jobs(
-        self, runner: JobRunner, kinds: tuple[JobKind, ...], usage: UsageRecorder
+        self, runner: _Runner, kinds: tuple[JobKind, ...], usage: UsageRecorder
     ) -> NoReturn:
         worker = runner.worker
         while True:
@@ -230,8 +256,7 @@ class _Validator:
                         self._health.watch_progress(f"Job {job.job_id}"),
                     )
                     self._disk_error_workers.discard(worker)
-                    workers = self._gate_worker, self._review_worker
-                    usage.record_job(sum(item.cache.forward_count for item in workers))
+                    usage.record_job(sum(item.cache.forward_count for item in self._workers))
 
     @asynccontextmanager
     async def _recover_from_failure(self, activity: str, worker: Worker) -> AsyncIterator[None]:
@@ -287,14 +312,17 @@ class _Validator:
             async with _suppress_transient_error(f"Renewing the lease of {job.job_id}"):
                 await self._client.poll_job(job.job_id, kinds=kinds)
 
-    async def _complete_job(self, runner: JobRunner, job: Job) -> None:
+    async def _complete_job(self, runner: _Runner, job: Job) -> None:
         start_time, start_cpu_s = time.monotonic(), time.process_time()
         if submission := job.turn.submission:
             self._segment_bytes = max((item.size_bytes for item in submission.segments), default=1)
         if is_gate := job.kind is JobKind.GATE:
             self._gated_version = job.turn.parent_version + 1
             self._is_gating.set()
-        with self._review_worker.pause_evaluation() if is_gate else nullcontext():
+        with ExitStack() as stack:
+            if is_gate:
+                stack.enter_context(self._review_worker.pause_evaluation())
+                stack.enter_context(self._steering_worker.pause_evaluation())
             verdict = await runner.run_job(job)
         _logger.info(
             "Job %s took %.3f s and %.3f CPU s: %s",

@@ -1,0 +1,48 @@
+"""The recipe, the steering record and the metric under which a turn is judged."""
+
+import asyncio
+from pathlib import Path
+from typing import NamedTuple
+
+from mirelay.client.metric_files import MetricFiles
+from mirelay.client.network_client import NetworkClient
+from mirelay.protocol.api import Job, NetworkStatus
+from mirelay.protocol.network import RecipeRecord
+from mirelay.protocol.records import Turn
+from mirelay.protocol.steering import Steering
+from mirelay.protocol.types import BlobReference
+from mirelay.tasks.metric.blob import decode_metric
+from mirelay.tasks.metric.metric import Metric, create_euclidean_metric
+from mirelay.weights.manifest import Manifest
+
+_MAX_METRIC_COUNT = 3
+
+
+class Terms(NamedTuple):
+    record: RecipeRecord
+    steering: Steering
+    metric: Metric
+
+
+class TermsReader:
+    def __init__(self, client: NetworkClient, directory: Path, manifest: Manifest) -> None:
+        self._client = client
+        self._files = MetricFiles(client, directory)
+        self._manifest = manifest
+        self._metrics: dict[BlobReference | None, Metric] = {}  # The most recently used is last.
+
+    async def fetch_terms(self, subject: Turn | Job | NetworkStatus | None = None) -> Terms:
+        """By default, return those of a turn that is assigned now. A cached result needs no I/O."""
+        subject = subject or await self._client.get_status(allows_overtaking=True)
+        record = await self._client.get_recipe(subject.recipe_revision)
+        steering = await self._client.get_steering(subject.steering_revision)
+        metric = self._metrics.pop(steering.metric, None) or await self._load_metric(steering)
+        self._metrics[steering.metric] = metric
+        if len(self._metrics) > _MAX_METRIC_COUNT:
+            del self._metrics[next(iter(self._metrics))]
+        return Terms(record, steering, metric)
+
+    async def _load_metric(self, steering: Steering) -> Metric:
+        if (path := await self._files.fetch_metric(steering)) is None:
+            return create_euclidean_metric(self._manifest)
+        return await asyncio.to_thread(lambda: decode_metric(path.read_bytes(), self._manifest))
