@@ -209,7 +209,10 @@ class LedgerDriver:
         state = self.state
         record = state.head if version is None else state.versions[version]
         steering = replace(state.steering, version=record.version, **fields)
-        turn_id, revisions = record.turn_id or 0, (state.steering_revision + 1, state.recipe_revision)
+        turn_id, revisions = (
+            record.turn_id or 0,
+            (state.steering_revision + 1, state.recipe_revision),
+        )
         return commands.ReportSteering(turn_id, self.hash_turn(turn_id), *revisions, steering)
 
     def report_steering(self, version=None, **fields):

@@ -63,6 +63,8 @@ def format_type(info, rows):
         return " or ".join(names) if len(names) <= 2 else "tagged"
     if isinstance(info, inspect.VarTupleType):
         return f"[{format_type(info.item_type, rows)}]"
+    if isinstance(info, inspect.TupleType):
+        return f"[{', '.join(format_type(item, rows) for item in info.item_types)}]"
     if isinstance(info, inspect.LiteralType):
         return " or ".join(f'`"{value}"`' for value in info.values)
     if isinstance(info, inspect.EnumType):

@@ -57,7 +57,11 @@ _LEASE_RENEWAL_S = 1.0
 _RETRY_DELAY_S = 1.0
 _SNAPSHOT_TEST_DURATION_S = 60.0
 # A new leader can lack an upload. It then offers the job again.
-_OBSOLETE_VERDICT_CODES = (ErrorCode.TURN_CLOSED, ErrorCode.STATE_CONFLICT, ErrorCode.SEGMENT_MISSING)
+_OBSOLETE_VERDICT_CODES = (
+    ErrorCode.TURN_CLOSED,
+    ErrorCode.STATE_CONFLICT,
+    ErrorCode.SEGMENT_MISSING,
+)
 _FATAL_ERRORS = (RequestError, HistoryDivergedError, UpgradeRequiredError)
 _NETWORK_ERRORS = (NetworkUnavailableError, InvalidResponseError)
 _GATE_KINDS = (JobKind.GATE,)
