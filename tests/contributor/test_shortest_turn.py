@@ -64,11 +64,11 @@ async def test_startup_includes_the_scan_of_the_data(network, trainer, monkeypat
 
 
 async def test_practice_turn_runs_the_required_steps(network, monkeypatch):
-    async def fetch_short_terms(client):
-        terms = await fetch_terms(client)
+    async def fetch_short_terms(*arguments):
+        terms = await fetch_terms(*arguments)
         return dataclasses.replace(terms, parameters=replace(terms.parameters, turn_duration_ms=1))
 
-    monkeypatch.setattr(practice, "fetch_terms", fetch_short_terms)
+    monkeypatch.setattr("mirelay.contributor.worker.fetch_terms", fetch_short_terms)
     monkeypatch.setattr("mirelay.contributor.trainer.count_required_steps", lambda *_: 10)
     with (await network.create_account()).lock_device() as device:
         turn = practice.PracticeTurn(network.client, device, network.create_options())

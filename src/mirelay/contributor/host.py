@@ -23,7 +23,7 @@ from mirelay.contributor.state import Device
 from mirelay.contributor.submission import EncodedTurn, load_encoded_turn, save_encoded_turn
 from mirelay.contributor.tickets import agree_to_deposit, can_cover_deposit, join_queue
 from mirelay.contributor.turn_machine import StopMode
-from mirelay.contributor.work import WorkOptions, fetch_terms
+from mirelay.contributor.work import WorkOptions
 from mirelay.contributor.worker import Worker
 from mirelay.protocol.api import Presence, PresenceReply
 from mirelay.protocol.commands import SubmitTurn, WithdrawalCause, WithdrawTurn
@@ -145,7 +145,7 @@ class Contributor(Worker):
     async def start_session(self, turn: Turn) -> TurnBudget:
         self._saved_hash = None
         await self.refresh_dataset(ignores_new_files=True)  # Indexing could outlast the turn.
-        terms, head = await fetch_terms(self.client, turn), self.follower.head
+        terms, head = await self.fetch_terms(turn), self.follower.head
         _logger.info("Turn %d starts on weights %s.", turn.turn_id, head.weights_hash)
         budget = await self.run_computation(lambda: self.trainer.start_session(head, terms))
         return self._add_measurements(budget)
@@ -283,7 +283,7 @@ class Contributor(Worker):
         if self.core.turn is None:  # An assigned turn may still succeed.
             await require_resources(self.client, self.device.directory)
         await self.load_trainer()
-        terms, budget = await fetch_terms(self.client), self.practice_budget
+        terms, budget = await self.fetch_terms(), self.practice_budget
         # The machine may have been busy during the measurement.
         is_slow = budget.step_ms + budget.encode_ms > terms.parameters.slot_ms
         if self.core.turn is None and (is_slow or terms != self.practice_terms):

@@ -4,6 +4,7 @@ import math
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from mirelay.client.metric_files import MetricFiles
 from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.network import Parameters, RecipeRecord
 from mirelay.protocol.records import Turn
@@ -57,7 +58,12 @@ def require_calibrated_steps(required_step_count: int, max_step_count: int) -> N
         )
 
 
-async def fetch_terms(client: NetworkClient, turn: Turn | None = None) -> TurnTerms:
+async def fetch_terms(
+    client: NetworkClient, turn: Turn | None = None, metric_files: MetricFiles | None = None
+) -> TurnTerms:
     """Return the terms of `turn`, or by default those of a turn that is assigned now."""
     parameters = await client.get_parameters(turn.parameters_revision if turn else None)
-    return TurnTerms(parameters, await client.get_recipe(turn.recipe_revision if turn else None))
+    recipe = await client.get_recipe(turn.recipe_revision if turn else None)
+    steering = await client.get_steering(turn.steering_revision if turn else None)
+    metric_path = await metric_files.fetch_metric(steering) if metric_files else None
+    return TurnTerms(parameters, recipe, steering, metric_path)

@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
+from mirelay.client.metric_files import MetricFiles
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.task_files import fetch_task
 from mirelay.contributor.data_retries import retry_data_load
@@ -24,6 +25,7 @@ from mirelay.contributor.state import Device
 from mirelay.contributor.submission import SelfCheckError
 from mirelay.contributor.work import TurnTerms, WorkOptions, fetch_terms
 from mirelay.protocol.network import TaskSpecification
+from mirelay.protocol.records import Turn
 from mirelay.protocol.types import T
 from mirelay.tasks.example_ids import resolve_aliases
 from mirelay.tasks.heap import use_single_arena
@@ -52,6 +54,7 @@ class Worker:
         self.follower = Follower(
             client, device.directory.weights_directory, options.max_cache_bytes
         )
+        self._metric_files = MetricFiles(client, device.directory.path / "metrics")
         self.has_trainer = False
         self.practice_budget = TurnBudget()  # Timed by `load_trainer`.
         self.practice_terms: TurnTerms | None = None  # Under which `practice_budget` was timed.
@@ -117,8 +120,11 @@ class Worker:
         if len(ids):
             self.used_examples.add_ids(ids.astype("<u8").tobytes())
 
+    async def fetch_terms(self, turn: Turn | None = None) -> TurnTerms:
+        return await fetch_terms(self.client, turn, self._metric_files)
+
     async def measure_practice_budget(self) -> None:
-        terms = await fetch_terms(self.client)
+        terms = await self.fetch_terms()
         self.practice_budget, self.practice_terms = await self._run_practice(terms), terms
 
     async def _run_practice(self, terms: TurnTerms) -> TurnBudget:

@@ -3,7 +3,6 @@
 import time
 
 from mirelay.contributor.submission import SelfCheckError
-from mirelay.contributor.work import fetch_terms
 from mirelay.contributor.worker import Worker
 from mirelay.protocol.types import Message
 
@@ -37,7 +36,7 @@ class PracticeTurn(Worker):
         if self.practice_budget.startup_ms > (await self.client.get_parameters()).interval_ms:
             await self.measure_practice_budget()  # The first measurement includes imports.
         await self.follower.obtain_version((await self.client.get_head()).version)
-        trainer, head, terms = self.trainer, self.follower.head, await fetch_terms(self.client)
+        trainer, head, terms = self.trainer, self.follower.head, await self.fetch_terms()
         budget = await self.run_computation(lambda: trainer.start_session(head, terms))
         start_time, turn_s = time.monotonic(), terms.parameters.turn_duration_ms / 1000
         while self.progress < 1:
