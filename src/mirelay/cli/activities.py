@@ -105,7 +105,8 @@ class ContributorActivity:
             return Activity("Stopping.")
         if not core.is_available:
             return Activity(
-                "On battery: no turn until you plug in. Your ticket keeps its position."
+                "On battery or outside your hours: no turn until you plug in or they begin. "
+                "Your ticket keeps its position."
             )
         if contributor.is_too_slow:
             return Activity("Too slow for a turn: waiting at no cost. Run `mirelay check`.")

@@ -7,9 +7,8 @@ import click
 
 from mirelay.cli.common import print_result, run_command
 from mirelay.cli.terminal import end_on_interrupt
-from mirelay.cli.work_options import add_work_options
+from mirelay.cli.work_options import add_turn_options, add_work_options
 from mirelay.contributor.state import StateDirectory
-from mirelay.protocol.types import MAX_INTEGER
 
 
 @click.command()
@@ -46,15 +45,7 @@ def check(
 
 @click.command()
 @click.option("--once", is_flag=True, help="Stop after the verdict of one turn.")
-# Off by default, because a laptop that sleeps or shuts down during a turn loses its work. It
-# suits a machine whose battery outlasts a turn (journal/contributor-experience.md).
-@click.option("--allow-battery", is_flag=True, help="Also take turns on battery power.")
-@click.option(
-    "--max-deposit",
-    type=click.IntRange(1, MAX_INTEGER),
-    metavar="CREDITS",
-    help="Agree to deposits up to this. Default: what you last agreed to, or at first the current.",
-)
+@add_turn_options
 @add_work_options
 @end_on_interrupt()
 def contribute(
@@ -77,28 +68,12 @@ def contribute(
     """
     from mirelay.cli.data_selection import store_patterns
     from mirelay.cli.sessions import Session, create_limits
-    from mirelay.contributor.host import NoPendingTurnError
-    from mirelay.contributor.work import MIN_EXAMPLE_COUNT
-
-    async def take_turns(session: Session) -> bool:
-        try:
-            await session.take_turns(
-                1 if once else None, max_deposit, allow_battery=allow_battery, as_json=as_json
-            )
-        except NoPendingTurnError:
-            return False  # The turn is another machine's, or has ended.
-        return True
 
     with directory.lock_device() as device:
-        session = Session(device, data, task, create_limits(**limits))
-        for can_resume_turn in (True, False):
-            # An outage is an error only here, at the start.
-            specification = run_command(
-                session.verify_contribution(max_deposit, can_resume_turn=can_resume_turn),
-                is_final=False,
-            )
-            store_patterns(directory, specification, data, include, exclude, reset_selection)
-            session.prepare_data(specification, MIN_EXAMPLE_COUNT)
-            session.verify_data(specification)
-            if run_command(take_turns(session), is_final=False):
-                return
+        Session(device, data, task, create_limits(**limits)).run_contribution(
+            1 if once else None,
+            max_deposit,
+            lambda task: store_patterns(directory, task, data, include, exclude, reset_selection),
+            allow_battery=allow_battery,
+            as_json=as_json,
+        )

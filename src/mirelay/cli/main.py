@@ -25,6 +25,7 @@ _SECTIONS = {
         "join": _Subcommand("account", "Join a network with an invite."),
         "check": _Subcommand("contributor", "Check data and hardware, at no cost."),
         "contribute": _Subcommand("contributor", "Queue for turns and train on local data."),
+        "service": _Subcommand("service", "Contribute in the background."),
         "status": _Subcommand("account", "Show the balance, ticket and turns."),
         "statement": _Subcommand("account", "Show where the credits came from and went."),
         "withdraw": _Subcommand("account", "Withdraw credits."),

@@ -4,13 +4,15 @@ import asyncio
 import contextlib
 import itertools
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from pathlib import Path
+from typing import Any
 
 import click
 import msgspec
 
 from mirelay.cli.activities import CheckActivity, ContributorActivity
+from mirelay.cli.common import run_command
 from mirelay.cli.contributor_text import format_turn, wrap_text
 from mirelay.cli.data_selection import confirm_selection
 from mirelay.cli.indexing import index_with_progress
@@ -27,7 +29,7 @@ from mirelay.contributor.check.readiness import ReadinessCheck, ReadinessReport
 from mirelay.contributor.check.resources import measure_available_disk_bytes, require_resources
 from mirelay.contributor.data_check import require_unused_examples
 from mirelay.contributor.examples import UsedExamples
-from mirelay.contributor.host import Contributor
+from mirelay.contributor.host import Contributor, NoPendingTurnError
 from mirelay.contributor.requirements import (
     BYTES_PER_UNIT,
     Limits,
@@ -44,7 +46,7 @@ from mirelay.contributor.terms import (
     require_open_network,
     require_turn_terms,
 )
-from mirelay.contributor.work import InsufficientDataError, WorkOptions
+from mirelay.contributor.work import MIN_EXAMPLE_COUNT, InsufficientDataError, WorkOptions
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import TaskSpecification
 from mirelay.protocol.records import Outcome, Turn, TurnState
@@ -79,6 +81,41 @@ class Session:
         self._display = ActivityDisplay()
         self._agreed_deposit: int | None = None
         self._has_pending_turn = False
+        # They run beside `take_turns`.
+        self.watchers: list[Callable[[Contributor], Coroutine[Any, Any, None]]] = []
+
+    def prepare_contribution(
+        self,
+        max_deposit: int | None,
+        select_data: Callable[[TaskSpecification], None],
+        *,
+        can_resume_turn: bool,
+    ) -> None:
+        """An outage is an error only here, at the start."""
+        verification = self.verify_contribution(max_deposit, can_resume_turn=can_resume_turn)
+        select_data(task := run_command(verification, is_final=False))
+        self.prepare_data(task, MIN_EXAMPLE_COUNT)
+        self.verify_data(task)
+
+    def run_contribution(
+        self,
+        turn_count: int | None,
+        max_deposit: int | None,
+        select_data: Callable[[TaskSpecification], None] = lambda task: None,
+        **options: bool,
+    ) -> None:
+        """`options` are those of `take_turns`."""
+        for can_resume_turn in (True, False):
+            self.prepare_contribution(max_deposit, select_data, can_resume_turn=can_resume_turn)
+            if run_command(self._try_turns(turn_count, max_deposit, **options), is_final=False):
+                return
+
+    async def _try_turns(self, count: int | None, max_deposit: int | None, **options: bool) -> bool:
+        try:
+            await self.take_turns(count, max_deposit, **options)
+        except NoPendingTurnError:
+            return False  # The turn is another machine's, or has ended.
+        return True
 
     async def verify_check(self) -> TaskSpecification:
         async with self._create_client() as client:
@@ -167,6 +204,7 @@ class Session:
                 with display.reserve_output(output), display.capture_logs():
                     work = run_until_first_exit(
                         *([] if allow_battery else [watch_battery(contributor.set_availability)]),
+                        *(watch(contributor) for watch in self.watchers),
                         inhibit_sleep(lambda: contributor.core.needs_heartbeats),
                         display.run(activity.get_activity),
                         activity.refresh_overview(),

@@ -1,4 +1,4 @@
-"""The options that `check` and `contribute` share."""
+"""The options that `check`, `contribute` and `service install` share."""
 
 import math
 import os
@@ -11,6 +11,7 @@ import click
 from mirelay.cli.client_options import directory_option
 from mirelay.cli.common import exclusive_json_option
 from mirelay.cli.device_option import device_option
+from mirelay.protocol.types import MAX_INTEGER
 from mirelay.tasks.thread_environment import create_thread_environment
 
 _Command = TypeVar("_Command", bound=Callable[..., Any])
@@ -81,3 +82,17 @@ def add_work_options(command: _Command) -> _Command:
     for decorator in reversed(decorators):
         command = decorator(command)
     return command
+
+
+def add_turn_options(command: _Command) -> _Command:
+    command = click.option(
+        "--max-deposit",
+        type=click.IntRange(1, MAX_INTEGER),
+        metavar="CREDITS",
+        help="Agree to deposits up to this. Default: what you last agreed to, or at first the "
+        "current.",
+    )(command)
+    # Off by default, because a laptop that sleeps or shuts down during a turn loses its work. It
+    # suits a machine whose battery outlasts a turn (journal/contributor-experience.md).
+    description = "Also take turns on battery power."
+    return click.option("--allow-battery", is_flag=True, help=description)(command)

@@ -1,0 +1,1 @@
+"""Contributes in the background, under the operating system's own service manager."""

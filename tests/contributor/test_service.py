@@ -1,0 +1,134 @@
+"""The background service, with a stand-in for `systemctl`."""
+
+import asyncio
+import datetime
+import json
+import os
+import plistlib
+import sys
+from contextlib import asynccontextmanager
+from xml.etree import ElementTree
+
+import pytest
+
+from mirelay.contributor.service.managers import LaunchdManager, TaskSchedulerManager
+from mirelay.contributor.service.settings import LOG_FILE_NAME, load_settings, parse_hours
+from tests.contributor.network import EXAMPLES_PER_TURN, TIMEOUT_S, write_dataset
+from tests.contributor.test_commands import run_python
+
+
+@pytest.mark.parametrize(
+    ("text", "included_hours"),
+    [("9-12", [9, 10, 11]), (" 22:30 - 02:00", [0, 1, 23]), ("23-24", [23]), ("0-24", range(24))],
+)
+def test_hours_may_span_midnight(text, included_hours):
+    hours = parse_hours(text)
+    actual_hours = [hour for hour in range(24) if hours.includes_time(datetime.time(hour))]
+    assert actual_hours == list(included_hours)
+
+
+@pytest.mark.parametrize("text", ["9", "9-25", "9:60-10", "10pm-7am"])
+def test_invalid_hours_are_refused(text):
+    with pytest.raises(ValueError, match="such as 22:00-07:00"):
+        parse_hours(text)
+
+
+def test_definitions_keep_a_path_as_text(tmp_path):
+    path = tmp_path / "<a> & b"
+    assert plistlib.loads(LaunchdManager(path).create_definition())["ProgramArguments"][-1] == str(
+        path
+    )
+    task = ElementTree.fromstring(TaskSchedulerManager(path).create_definition())
+    assert task.find(".//{*}Arguments").text.endswith(f'--directory "{path}"')
+
+
+class Service:
+    def __init__(self, state):
+        self.state = state
+
+    async def run_command(self, *arguments, exit_code=0):
+        arguments = ("-m", "mirelay", "service", *arguments, "--directory", self.state.path)
+        code, stdout, stderr = await run_python(self.state.path, *arguments)
+        assert (code, "Traceback" in stderr) == (exit_code, False), stderr
+        return stderr if code else stdout
+
+    @asynccontextmanager
+    async def start_process(self):
+        arguments = ("-m", "mirelay", "service", "run", "--directory", self.state.path)
+        process = await asyncio.create_subprocess_exec(sys.executable, *arguments)
+        try:
+            async with asyncio.timeout(TIMEOUT_S):
+                yield process
+        finally:
+            if process.returncode is None:
+                process.terminate()
+                await process.wait()
+
+    async def wait_for_log(self, text):
+        path = self.state.path / LOG_FILE_NAME
+        while not (path.exists() and text in path.read_text()):  # noqa: ASYNC110
+            await asyncio.sleep(0.1)
+
+
+@pytest.fixture
+def systemctl_path(tmp_path, monkeypatch):
+    if sys.platform != "linux":
+        pytest.skip("Other systems have no systemd.")
+    (path := tmp_path / "bin/systemctl").parent.mkdir()
+    path.write_text("#!/bin/sh\n")
+    path.chmod(0o700)
+    monkeypatch.setenv("PATH", str(path.parent), prepend=os.pathsep)
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path / "config"))
+    monkeypatch.setenv("DBUS_SESSION_BUS_ADDRESS", f"unix:path={tmp_path}/no-bus")
+    return path
+
+
+@pytest.fixture
+async def service(network, systemctl_path):
+    return Service(await network.create_account())
+
+
+async def test_service_announces_its_pay_and_continues_with_new_data(network, service):
+    data_path = network.create_options(turn_count=1).data_path
+    await service.run_command("install", data_path, "--allow-battery", "--threads", 1)
+    async with service.start_process() as process:
+        assert await process.wait() == 0
+    turn = await network.wait_for_turn(1)
+    assert turn.version == 1
+
+    async with service.start_process() as process:
+        await service.wait_for_log(f"Turn 1 earned {turn.settlement.reward} credits")
+        status = json.loads(await service.run_command("status", "--json"))
+        assert "0 unused examples" in status["problem"]
+        write_dataset(data_path, 99, EXAMPLES_PER_TURN)
+        assert await process.wait() == 0
+    async with service.start_process() as process:
+        assert await process.wait() == 0
+    assert (await network.get_account(service.state)).turn_ids == (1, 2)
+    log = await service.run_command("logs", "--line-count", 1000)
+    assert (log.count("Turn 1 earned"), log.count("waiting for you")) == (1, 1)
+
+
+async def test_service_takes_no_turn_outside_its_hours(network, service):
+    hour = datetime.datetime.now().hour
+    hours = f"{(hour + 3) % 24}-{(hour + 4) % 24}"
+    data_path = network.create_options().data_path
+    await service.run_command("install", data_path, "--allow-battery", "--hours", hours)
+    async with service.start_process():
+        await service.wait_for_log("outside your hours")
+    assert (await network.get_account(service.state)).turn_ids == ()
+
+
+async def test_failed_installation_changes_nothing(network, service, systemctl_path, tmp_path):
+    data_path = network.create_options().data_path
+    await service.run_command("install", data_path)
+    small_path = write_dataset(tmp_path / "small.json", 1, 10)
+    assert "a turn needs" in await service.run_command("install", small_path, exit_code=1)
+    assert load_settings(service.state).data_path == bytes(data_path)
+    [unit_path] = (tmp_path / "config/systemd/user").iterdir()
+
+    await service.run_command("uninstall")
+    assert "has no service" in await service.run_command("status", exit_code=1)
+    systemctl_path.write_text("#!/bin/sh\necho No bus >&2; exit 1\n")
+    assert "No bus" in await service.run_command("install", data_path, exit_code=1)
+    assert not unit_path.exists()
