@@ -14,7 +14,7 @@ def parse_package_name(requirement):
 def test_source_imports_exactly_the_declared_dependencies():
     project = tomllib.loads((Path(__file__).parents[1] / "pyproject.toml").read_text())["project"]
     extras = project["optional-dependencies"]
-    requirements = project["dependencies"] + extras["heic"] + extras["s3"]
+    requirements = project["dependencies"] + extras["heic"] + extras["s3"] + extras["privacy"]
     graph = grimp.build_graph("mirelay", include_external_packages=True, cache_dir=None)
     modules = {name.partition(".")[0] for name in graph.modules} - sys.stdlib_module_names
     distributions = packages_distributions()
