@@ -52,7 +52,7 @@ def write_snapshot(path: Path, weights: Weights, weights_hash: str) -> None:
     if (actual_hash := weights.compute_hash()) != weights_hash:
         raise ValueError(f"weights have hash {actual_hash}, expected {weights_hash}")
     with open_atomically(path) as file:
-        write_gradually(file, iterate_snapshot_parts(weights))
+        write_gradually(file, iterate_snapshot_parts(weights.omit_frozen()))
 
 
 class SnapshotCache:

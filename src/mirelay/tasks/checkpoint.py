@@ -4,9 +4,11 @@ import logging
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
+import torch
 from safetensors import SafetensorError, safe_open
 from torch import Tensor
 
+from mirelay.tasks.frozen_parameters import convert_tensor
 from mirelay.tasks.pretrained.custom_models import (
     LibraryCheckpoint,
     find_library_module,
@@ -22,8 +24,8 @@ from mirelay.tasks.task import (
     ReplaceableHeadTask,
     TaskError,
 )
-from mirelay.weights.manifest import TensorSpec
-from mirelay.weights.model_weights import Weights
+from mirelay.weights.manifest import TensorRole, TensorSpec
+from mirelay.weights.model_weights import Array, Weights, create_weights, narrow_tensor
 
 MATCHED_CLASSES_KEY = "mirelay_matched_classes"
 """In a checkpoint's metadata: its output layer is new, or was matched to `class_names` by name."""
@@ -111,13 +113,17 @@ def _create_weights(
         )
     if has_new_head := len(specs) < len(runner.manifest.tensors):
         _logger.warning("The head in %s does not match the task, so it is reinitialized.", path)
-    weights = runner.create_initial_weights(seed)
-    views = weights.get_tensors()
+    arrays = runner.create_initial_weights(seed).get_tensors() if has_new_head else {}
     for spec in specs:
-        tensor = tensors[_list_present_names(spec, tensors)[0]]
-        # NumPy has no bfloat16.
-        views[spec.name][...] = (tensor.double() if tensor.is_floating_point() else tensor).numpy()
-    return weights, has_new_head
+        arrays[spec.name] = _convert_tensor(spec, tensors[_list_present_names(spec, tensors)[0]])
+    return create_weights(runner.manifest, arrays), has_new_head
+
+
+def _convert_tensor(spec: TensorSpec, tensor: Tensor) -> Array:
+    """A frozen matrix keeps its original precision, even if a library has converted it."""
+    array = convert_tensor(tensor.to(getattr(torch, spec.dtype), copy=True))
+    is_narrowable = spec.role is TensorRole.FROZEN and spec.dtype == "float32" and array.ndim > 1
+    return narrow_tensor(array) if is_narrowable else array
 
 
 def _list_present_names(spec: TensorSpec, tensors: Mapping[str, Tensor]) -> list[str]:

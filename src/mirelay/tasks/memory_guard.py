@@ -34,6 +34,7 @@ class _MemoryBudget:
 
 
 _active_limit = ContextVar[tuple[_MemoryBudget, int] | None]("active_limit", default=None)
+_is_skipping_values = ContextVar("is_skipping_values", default=False)
 
 
 @contextmanager
@@ -45,16 +46,33 @@ def limit_model_memory(copy_count: int = 0) -> Iterator[None]:
     """
     token = _active_limit.set((_MemoryBudget(), copy_count))
     try:
-        with hooks.register_module_forward_hook(lambda *_: _reserve_copies(0)):
+        with hooks.register_module_forward_hook(lambda *_: reserve_copies(0)):
             yield
     finally:
         _active_limit.reset(token)
 
 
-def _reserve_copies(size_bytes: int) -> None:
+@contextmanager
+def skip_parameter_values() -> Iterator[None]:
+    """Register new parameters on the meta device, where they take neither memory nor time."""
+    token = _is_skipping_values.set(True)
+    try:
+        yield
+    finally:
+        _is_skipping_values.reset(token)
+
+
+def reserve_copies(size_bytes: int) -> None:
     if limit := _active_limit.get():
         budget, copy_count = limit
         budget.reserve_memory(size_bytes, copy_count)
+
+
+def _register_parameter(module: nn.Module, name: str, parameter: nn.Parameter) -> nn.Parameter:
+    if _is_skipping_values.get() and not parameter.is_meta:
+        return nn.Parameter(parameter.to("meta"), parameter.requires_grad)
+    _reserve_tensor(module, name, parameter)
+    return parameter
 
 
 def _reserve_tensor(module: nn.Module, name: str, tensor: Tensor | None) -> None:
@@ -69,10 +87,10 @@ def _reserve_tensor(module: nn.Module, name: str, tensor: Tensor | None) -> None
         and tensor.is_cpu
         and tensor.layout is torch.strided
     ):
-        _reserve_copies(tensor.untyped_storage().nbytes())
+        reserve_copies(tensor.untyped_storage().nbytes())
 
 
 # These stay registered, because removing one fails any thread that is building a model.
-hooks.register_module_parameter_registration_hook(_reserve_tensor)
+hooks.register_module_parameter_registration_hook(_register_parameter)
 hooks.register_module_buffer_registration_hook(_reserve_tensor)
-hooks.register_module_module_registration_hook(lambda *_: _reserve_copies(0))
+hooks.register_module_module_registration_hook(lambda *_: reserve_copies(0))

@@ -8,9 +8,11 @@ from torch import nn
 
 from mirelay.tasks.backend import Backend
 from mirelay.tasks.format1_task import Format1Task
+from mirelay.tasks.frozen_parameters import allow_frozen_writes
 from mirelay.tasks.linear_kernels import use_onednn_kernels
-from mirelay.tasks.memory_guard import limit_model_memory
+from mirelay.tasks.memory_guard import limit_model_memory, reserve_copies, skip_parameter_values
 from mirelay.tasks.model_state import create_manifest, release_parameters
+from mirelay.tasks.pretrained.task import PretrainedTask
 from mirelay.tasks.task import Task
 
 _MIN_COPY_COUNT = 4  # Fewer than a contributor or a validator holds.
@@ -24,9 +26,9 @@ class ModelPool:
         # A custom task may share or discard what it builds, so only its actual memory counts.
         module_name = getattr(task.create_model, "__module__", None) or ""
         with limit_model_memory(_MIN_COPY_COUNT if module_name.startswith("mirelay.") else 0):
-            model = task.create_model()
+            model = self._create_model()
         self.manifest = create_manifest(model, allows_shared_memory=isinstance(task, Format1Task))
-        self._idle_models = defaultdict(list, cpu=[_prepare_model(model)])
+        self._idle_models = defaultdict(list, cpu=[self._prepare_model(model, "cpu")])
 
     @contextmanager
     def acquire_model(self, backend: Backend) -> Iterator[nn.Module]:
@@ -34,14 +36,24 @@ class ModelPool:
         try:
             model = idle_models.pop()
         except IndexError:
-            model = _prepare_model(self._task.create_model().to(backend.device))
+            model = self._prepare_model(self._create_model(), backend.device)
         if callable(set_optimized := getattr(model, "set_optimized", None)):
             set_optimized(backend.is_optimized)
         yield model  # After an error, the model's state is unknown, so it is not reused.
         idle_models.append(model)
 
+    def _create_model(self) -> nn.Module:
+        """Another task's code may derive further state from the values of its parameters."""
+        if not isinstance(self._task, PretrainedTask):
+            return self._task.create_model()
+        with skip_parameter_values():
+            model = self._task.create_model()
+        reserve_copies(sum(item.nbytes for item in model.parameters() if item.requires_grad))
+        return model
 
-def _prepare_model(model: nn.Module) -> nn.Module:
-    use_onednn_kernels(model)
-    release_parameters(model)
-    return model
+    def _prepare_model(self, model: nn.Module, device: str) -> nn.Module:
+        if isinstance(self._task, Format1Task):
+            allow_frozen_writes(model)
+        use_onednn_kernels(model)
+        release_parameters(model, device)
+        return model

@@ -9,9 +9,12 @@ import torch
 from torch import Tensor, nn
 from torch.utils.dlpack import from_dlpack
 
+from mirelay.tasks.frozen_parameters import bind_frozen_parameters, convert_tensor
+from mirelay.tasks.frozen_parameters import check_frozen_parameters as check_frozen_parameters
+from mirelay.tasks.frozen_parameters import get_frozen_hash as get_frozen_hash
 from mirelay.tasks.task import TaskError
 from mirelay.weights.manifest import Manifest, TensorRole, TensorSpec
-from mirelay.weights.model_weights import Array, Weights
+from mirelay.weights.model_weights import Array, Weights, create_weights
 
 # A block stays in the cache for all operations of a rebase, so memory is traversed once.
 _REBASE_BLOCK_SIZE = 1 << 18
@@ -39,7 +42,7 @@ def create_manifest(model: nn.Module, *, allows_shared_memory: bool = False) -> 
 
 
 def check_manifest(weights: Weights, expected: Manifest) -> None:
-    if weights.manifest != expected:
+    if weights.manifest.tensors != expected.tensors:
         raise TaskError(
             f"weights have manifest hash {weights.manifest.compute_hash()}, but the task's "
             f"model has {expected.compute_hash()}; check the task name and options"
@@ -47,7 +50,8 @@ def check_manifest(weights: Weights, expected: Manifest) -> None:
 
 
 def read_weights(model: nn.Module, manifest: Manifest) -> Weights:
-    return Weights.from_tensors(manifest, _get_state_views(model))
+    """The frozen tensors are views of those of `model`."""
+    return create_weights(manifest, _get_state_views(model))
 
 
 def write_weights(model: nn.Module, weights: Weights) -> None:
@@ -58,10 +62,11 @@ def write_weights(model: nn.Module, weights: Weights) -> None:
 
 @contextmanager
 def bind_weights(model: nn.Module, weights: Weights) -> Iterator[None]:
-    """Make the trainable parameters of `model` views of `weights`, and copy its other tensors.
+    """Make the parameters of `model` views of `weights`, and copy its buffers.
 
-    On an accelerator, all tensors are copied.
+    On an accelerator, all tensors are copied, and the frozen ones only once.
     """
+    bind_frozen_parameters(model, weights)
     parameters = _get_trainable_parameters(model)
     previous_values = {name: parameter.data for name, parameter in parameters.items()}
     try:
@@ -70,7 +75,7 @@ def bind_weights(model: nn.Module, weights: Weights) -> Iterator[None]:
             if name in parameters:
                 # Unlike from_numpy, from_dlpack accepts a read-only memory map.
                 parameters[name].data = from_dlpack(values).to(state[name].device)
-            else:
+            elif name in weights.buffers:
                 state[name].copy_(from_dlpack(values))
         if callback := vars(model).get("on_frozen_tensors"):  # `PrefixCache` sets it.
             callback(model, weights.frozen)
@@ -104,33 +109,28 @@ def rebase_model(model: nn.Module, old: Weights, new: Weights, alpha: float) -> 
         state[name].copy_(torch.tensor(buffer))
 
 
-def check_frozen_parameters(model: nn.Module, weights: Weights) -> None:
-    """A delta omits frozen parameters, so a change to one would be lost."""
-    state = model.state_dict()
-    for name, values in weights.frozen.items():
-        if not np.array_equal(state[name].cpu().numpy(), values, equal_nan=True):
-            raise TaskError(
-                f"training changed the parameter {name!r}, which has requires_grad=False; "
-                "register it as a buffer"
-            )
-
-
-def release_parameters(model: nn.Module) -> None:
-    """Free the trainable parameters. Afterwards `model` is usable only in `bind_weights`."""
-    for parameter in _get_trainable_parameters(model).values():
-        parameter.data = parameter.new_zeros(()).expand(parameter.shape)
+def release_parameters(model: nn.Module, device: str) -> None:
+    """Free the parameters, and move `model`. Afterwards it is usable only in `bind_weights`."""
+    for parameter in model.parameters():
+        value = torch.zeros((), dtype=parameter.dtype, device=device).expand(parameter.shape)
+        if parameter.is_meta:
+            torch.utils.swap_tensors(parameter, nn.Parameter(value, parameter.requires_grad))
+        else:
+            parameter.data = value
+    model.to(device)
 
 
 def _check_separate_memory(tensors: dict[str, Tensor]) -> None:
     """`bind_weights` gives each trainable parameter its own memory, which would untie these."""
     names_by_address: dict[int, list[str]] = {}
     for name, tensor in tensors.items():
-        names_by_address.setdefault(tensor.untyped_storage().data_ptr(), []).append(name)
+        if not tensor.is_meta:
+            names_by_address.setdefault(tensor.untyped_storage().data_ptr(), []).append(name)
     for names in names_by_address.values():
         for pair in itertools.combinations(names, 2):
             first, second = (tensors[name] for name in pair)
             is_trainable = first.requires_grad or second.requires_grad
-            if is_trainable and np.shares_memory(first.detach().numpy(), second.detach().numpy()):
+            if is_trainable and np.shares_memory(convert_tensor(first), convert_tensor(second)):
                 raise TaskError(
                     f"{pair[0]!r} and {pair[1]!r} are different tensors that share memory; "
                     "to tie them, use one nn.Parameter in both modules"
@@ -142,7 +142,7 @@ def _get_trainable_parameters(model: nn.Module) -> dict[str, nn.Parameter]:
 
 
 def _get_state_views(model: nn.Module) -> dict[str, Array]:
-    return {name: tensor.numpy() for name, tensor in model.state_dict().items()}
+    return {name: convert_tensor(tensor) for name, tensor in model.state_dict().items()}
 
 
 def _create_spec(tensor: Tensor, name: str, aliases: tuple[str, ...]) -> TensorSpec:

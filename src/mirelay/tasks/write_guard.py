@@ -8,6 +8,7 @@ from torch import Tensor, UntypedStorage, nn
 from torch.utils._python_dispatch import TorchDispatchMode
 
 from mirelay.tasks.task import TaskError
+from mirelay.tasks.widened_tensor import WidenedTensor
 
 
 class ParameterWriteGuard(TorchDispatchMode):
@@ -22,7 +23,7 @@ class ParameterWriteGuard(TorchDispatchMode):
         self._names_by_address = {
             parameter.untyped_storage().data_ptr(): name
             for name, parameter in model.named_parameters()
-            if parameter.numel()
+            if parameter.numel() and _has_storage(parameter)
         }
         self._shared_parameters = {
             address: model.get_parameter(name) for address, name in self._names_by_address.items()
@@ -41,10 +42,10 @@ class ParameterWriteGuard(TorchDispatchMode):
         for index, name in _list_written_arguments(func):
             value = args[index] if index < len(args) else kwargs.get(name)
             for tensor in value if isinstance(value, list | tuple) else [value]:
-                if isinstance(tensor, Tensor) and tensor.layout is torch.strided:
+                if _has_storage(tensor):
                     self._check_write(tensor, func)
         result = func(*args, **kwargs)
-        if func is torch.ops.aten.detach.default and result.layout is torch.strided:
+        if func is torch.ops.aten.detach.default and _has_storage(result):
             self._move_to_copy(result)
         return result
 
@@ -66,6 +67,12 @@ class ParameterWriteGuard(TorchDispatchMode):
                 "evaluation, as nn.Embedding does with max_norm; write to parameters only while "
                 "model.training is true"
             )
+
+
+def _has_storage(value: object) -> bool:
+    """A `WidenedTensor` refuses writes itself."""
+    is_strided = isinstance(value, Tensor) and value.layout is torch.strided
+    return is_strided and not isinstance(value, WidenedTensor)
 
 
 def _set_storage(tensor: Tensor, storage: UntypedStorage) -> Tensor:

@@ -5,11 +5,12 @@ import math
 from collections import Counter
 from functools import cached_property
 
+import ml_dtypes
 import msgspec
 import numpy as np
 from blake3 import blake3
+from msgspec import UNSET, UnsetType
 
-MANIFEST_FORMAT_VERSION = 1
 MAX_DIMENSION_COUNT = 32
 
 # Supported NumPy dtype names, with the name of each in a safetensors header.
@@ -21,9 +22,12 @@ SAFETENSORS_DTYPES = {
     "int32": "I32",
     "int64": "I64",
     "float16": "F16",
+    np.dtype(ml_dtypes.bfloat16).name: "BF16",
     "float32": "F32",
     "float64": "F64",
 }
+NUMPY_DTYPES = {value: key for key, value in SAFETENSORS_DTYPES.items()}
+NARROW_DTYPES = ("bfloat16", "float16")  # Each of their values is also a float32.
 
 
 class TensorRole(enum.Enum):
@@ -60,6 +64,8 @@ class TensorSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             raise ValueError(f"tensor {self.name!r} has invalid shape {self.shape}")
         if self.role is TensorRole.PARAMETER and self.dtype != "float32":
             raise ValueError(f"parameter {self.name!r} has dtype {self.dtype}, expected float32")
+        if self.role is TensorRole.BUFFER and self.dtype == "bfloat16":
+            raise ValueError(f"buffer {self.name!r} has dtype bfloat16, expected float32")
         if self.is_non_negative and self.role is TensorRole.PARAMETER:
             raise ValueError(f"parameter {self.name!r} sets is_non_negative, which is for buffers")
 
@@ -76,13 +82,14 @@ class Manifest(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=Tru
     """The tensors of a model, in the order that every format and hash uses."""
 
     tensors: tuple[TensorSpec, ...]
-    format_version: int = MANIFEST_FORMAT_VERSION
+    format_version: int = 1
+    frozen_hash: str | UnsetType = UNSET
+    """In format 2, it replaces the frozen tensors in the weights hash and in snapshots."""
 
     def __post_init__(self) -> None:
-        if self.format_version != MANIFEST_FORMAT_VERSION:
+        if self.format_version != (expected := 2 if self.frozen_hash else 1):
             raise ValueError(
-                f"manifest has format_version {self.format_version}, "
-                f"expected {MANIFEST_FORMAT_VERSION}"
+                f"manifest has format_version {self.format_version}, expected {expected}"
             )
         name_counts = Counter(name for spec in self.tensors for name in (spec.name, *spec.aliases))
         if duplicates := sorted(name for name, count in name_counts.items() if count > 1):
@@ -92,6 +99,14 @@ class Manifest(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=Tru
 
     def get_specs(self, role: TensorRole) -> list[TensorSpec]:
         return [spec for spec in self.tensors if spec.role is role]
+
+    def list_storage_dtypes(self, spec: TensorSpec) -> tuple[str, ...]:
+        is_narrowable = spec.role is TensorRole.FROZEN and spec.dtype == "float32"
+        return (spec.dtype, *(NARROW_DTYPES if is_narrowable and self.frozen_hash else ()))
+
+    @cached_property
+    def frozen_specs(self) -> list[TensorSpec]:
+        return self.get_specs(TensorRole.FROZEN)
 
     @cached_property
     def parameter_count(self) -> int:

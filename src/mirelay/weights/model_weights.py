@@ -1,26 +1,31 @@
 """The values of one model version, and their hash."""
 
-from collections.abc import Iterable, Mapping
-from dataclasses import dataclass
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass, replace
 from typing import Any, Self
 
 import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from mirelay.weights.manifest import Manifest, TensorRole, TensorSpec
+from mirelay.weights.manifest import NARROW_DTYPES, Manifest, TensorRole, TensorSpec
 from mirelay.weights.parallel import get_thread_count, map_in_threads
 
 Array = NDArray[Any]
 FloatArray = NDArray[np.float32]
 
 _MEAN_BLOCK_SIZE = 1 << 18
+_CONVERSION_BLOCK_SIZE = 1 << 16
 _COPY_BLOCK_SIZE = 1 << 22
 
 
 @dataclass(eq=False)
 class Weights:
-    """All values of a model. `parameters` concatenates the PARAMETER tensors in manifest order."""
+    """All values of a model. `parameters` concatenates the PARAMETER tensors in manifest order.
+
+    All versions share `frozen`, which nobody may write to. With `manifest.frozen_hash`, its arrays
+    may have a narrower dtype than their specification, and it is empty where no model runs.
+    """
 
     manifest: Manifest
     parameters: FloatArray
@@ -29,27 +34,36 @@ class Weights:
 
     def __post_init__(self) -> None:
         _check_array("parameters", self.parameters, (self.manifest.parameter_count,), "float32")
-        _check_tensors(self.manifest.get_specs(TensorRole.BUFFER), self.buffers)
-        _check_tensors(self.manifest.get_specs(TensorRole.FROZEN), self.frozen)
+        _check_tensors(self.manifest, self.manifest.get_specs(TensorRole.BUFFER), self.buffers)
+        if self.frozen or not self.manifest.frozen_hash:
+            _check_tensors(self.manifest, self.manifest.frozen_specs, self.frozen)
 
     @classmethod
     def from_tensors(cls, manifest: Manifest, tensors: Mapping[str, Array]) -> Self:
         """Copy `tensors`, which are keyed by canonical name. Entries for aliases are ignored."""
         aliases = {alias for spec in manifest.tensors for alias in spec.aliases}
-        _check_tensors(manifest.tensors, {name: tensors[name] for name in tensors.keys() - aliases})
+        tensors = {name: tensors[name] for name in tensors.keys() - aliases}
+        _check_tensors(manifest, manifest.tensors, tensors)
         weights = cls.allocate(manifest)
         for name, tensor in weights.get_tensors().items():
             tensor[...] = tensors[name]
+        if manifest.frozen_hash:
+            weights.frozen = {spec.name: tensors[spec.name] for spec in manifest.frozen_specs}
         return weights
 
     @classmethod
     def allocate(cls, manifest: Manifest) -> Self:
-        """Return weights whose values are all zero."""
+        """Return zeros for the tensors that a snapshot has."""
+        frozen_specs = [] if manifest.frozen_hash else manifest.frozen_specs
         buffers, frozen = (
-            {spec.name: np.zeros(spec.shape, spec.dtype) for spec in manifest.get_specs(role)}
-            for role in (TensorRole.BUFFER, TensorRole.FROZEN)
+            {spec.name: np.zeros(spec.shape, spec.dtype) for spec in specs}
+            for specs in (manifest.get_specs(TensorRole.BUFFER), frozen_specs)
         )
         return cls(manifest, np.zeros(manifest.parameter_count, np.float32), buffers, frozen)
+
+    def omit_frozen(self) -> Self:
+        """Return a view with the tensors that a snapshot has."""
+        return replace(self, frozen={}) if self.manifest.frozen_hash else self
 
     def get_tensors(self) -> dict[str, Array]:
         """Return a shaped view of each tensor by canonical name, in manifest order."""
@@ -60,6 +74,7 @@ class Weights:
             if spec.role is TensorRole.PARAMETER
             else raw_tensors[spec.name]
             for spec in self.manifest.tensors
+            if self.frozen or spec.role is not TensorRole.FROZEN
         }
 
     def copy(self) -> Self:
@@ -81,11 +96,12 @@ class Weights:
         return type(self)(self.manifest, parameters, buffers, self.frozen)
 
     def compute_hash(self) -> str:
-        """Hash the manifest hash, then parameters, buffers and frozen tensors."""
+        """Hash the manifest hash, then parameters, buffers and, in format 1, frozen tensors."""
+        frozen_specs = [] if self.manifest.frozen_hash else self.manifest.frozen_specs
         arrays = [
             self.parameters,
             *(self.buffers[spec.name] for spec in self.manifest.get_specs(TensorRole.BUFFER)),
-            *(self.frozen[spec.name] for spec in self.manifest.get_specs(TensorRole.FROZEN)),
+            *(self.frozen[spec.name] for spec in frozen_specs),
         ]
         hasher = blake3(
             bytes.fromhex(self.manifest.compute_hash()),
@@ -94,6 +110,52 @@ class Weights:
         for array in arrays:
             hasher.update(get_little_endian_bytes(array))
         return hasher.hexdigest()
+
+
+def create_weights(layout: Manifest, tensors: Mapping[str, Array]) -> Weights:
+    """Hash the frozen `tensors` into a new manifest, and share them. The others are copied."""
+    if not layout.frozen_specs:
+        return Weights.from_tensors(layout, tensors)
+    frozen = {spec.name: np.asarray(tensors[spec.name], order="C") for spec in layout.frozen_specs}
+    manifest = Manifest(layout.tensors, 2, compute_frozen_hash(layout, frozen))
+    return Weights.from_tensors(manifest, {**tensors, **frozen})
+
+
+def compute_frozen_hash(manifest: Manifest, frozen: Mapping[str, Array]) -> str:
+    """It covers the values in the manifest's dtypes, so it is independent of their storage."""
+    hasher = blake3()
+    for spec in manifest.frozen_specs:
+        for block in _iterate_blocks(frozen[spec.name], spec.dtype):
+            hasher.update(get_little_endian_bytes(block))
+    return hasher.hexdigest()
+
+
+def narrow_tensor(tensor: Array) -> Array:
+    """Return a float32 `tensor` in 16 bits, if that changes no value."""
+    with np.errstate(over="ignore"):
+        for dtype in NARROW_DTYPES:
+            blocks = _iterate_blocks(tensor, "float32")
+            if all(has_equal_values(block, block.astype(dtype)) for block in blocks):
+                return tensor.astype(dtype)
+    return tensor
+
+
+def has_equal_values(first: Array, second: Array) -> bool:
+    """Compare arrays of one shape bitwise, after widening 16-bit floats."""
+    if first.dtype == second.dtype:
+        dtype = first.dtype.name
+    elif {first.dtype.name, second.dtype.name} <= {"float32", *NARROW_DTYPES}:
+        dtype = "float32"
+    else:
+        return False
+    blocks = zip(_iterate_blocks(first, dtype), _iterate_blocks(second, dtype), strict=True)
+    return all(left.tobytes() == right.tobytes() for left, right in blocks)
+
+
+def _iterate_blocks(array: Array, dtype: str) -> Iterator[Array]:
+    values = array.reshape(-1)
+    for start in range(0, len(values), _CONVERSION_BLOCK_SIZE):
+        yield values[start : start + _CONVERSION_BLOCK_SIZE].astype(dtype, copy=False)
 
 
 def get_little_endian_bytes(array: Array) -> memoryview:
@@ -158,7 +220,9 @@ def _update_mean(mean: Array, values: Array, count: int) -> None:
     mean += difference
 
 
-def _check_tensors(specs: Iterable[TensorSpec], tensors: Mapping[str, Array]) -> None:
+def _check_tensors(
+    manifest: Manifest, specs: Iterable[TensorSpec], tensors: Mapping[str, Array]
+) -> None:
     expected = {spec.name: spec for spec in specs}
     if expected.keys() != tensors.keys():
         raise ValueError(
@@ -166,11 +230,14 @@ def _check_tensors(specs: Iterable[TensorSpec], tensors: Mapping[str, Array]) ->
             f"unexpected {sorted(tensors.keys() - expected)}"
         )
     for name, spec in expected.items():
-        _check_array(f"tensor {name!r}", tensors[name], spec.shape, spec.dtype)
+        _check_array(
+            f"tensor {name!r}", tensors[name], spec.shape, *manifest.list_storage_dtypes(spec)
+        )
 
 
-def _check_array(label: str, array: Array, shape: tuple[int, ...], dtype: str) -> None:
-    if array.shape != shape or array.dtype != dtype:
+def _check_array(label: str, array: Array, shape: tuple[int, ...], *dtypes: str) -> None:
+    if array.shape != shape or array.dtype not in dtypes:
         raise ValueError(
-            f"{label} has shape {array.shape} and dtype {array.dtype}, expected {shape} and {dtype}"
+            f"{label} has shape {array.shape} and dtype {array.dtype}, "
+            f"expected {shape} and {' or '.join(dtypes)}"
         )

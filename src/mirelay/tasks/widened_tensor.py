@@ -1,0 +1,56 @@
+"""Presents frozen weights that are stored in 16 bits as float32 (journal/frozen-blobs.md)."""
+
+from typing import Any, Self
+
+import torch
+from torch import Tensor
+from torch.utils._pytree import tree_map_only
+
+from mirelay.tasks.task import TaskError
+
+_ATEN = torch.ops.aten
+_SELECTING_OPERATORS = (_ATEN.embedding, _ATEN.index, _ATEN.index_select, _ATEN.gather)
+
+
+class WidenedTensor(Tensor):
+    """Each operation converts only the values that it reads, and frees them afterwards.
+
+    A view is again a `WidenedTensor`, so autograd saves no converted copy either.
+    """
+
+    stored: Tensor
+    __torch_function__ = torch._C._disabled_torch_function_impl  # type: ignore[assignment]
+
+    def __new__(cls, stored: Tensor) -> Self:
+        tensor: Self = Tensor._make_wrapper_subclass(
+            cls, stored.shape, stored.stride(), dtype=torch.float32, device=stored.device
+        )
+        tensor.stored = stored
+        return tensor
+
+    def numpy(self, *, force: bool = False) -> Any:
+        return self.stored.float().numpy(force=force)
+
+    def tolist(self) -> Any:
+        return self.stored.tolist()
+
+    @classmethod
+    def __torch_dispatch__(  # type: ignore[override]
+        cls, func: Any, types: Any, args: Any = (), kwargs: dict[str, Any] | None = None
+    ) -> Any:
+        kwargs = kwargs or {}
+        if func._schema.is_mutable and isinstance(kwargs.get("out", args[0]), cls):
+            raise TaskError(
+                f"the model would have changed a parameter that has requires_grad=False with "
+                f"{func}; register it as a buffer"
+            )
+        if isinstance(args[0], cls):
+            stored = args[0].stored
+            if func.is_view and func is not _ATEN.view.dtype:
+                return tree_map_only(Tensor, cls, func(stored, *args[1:], **kwargs))
+            if func.overloadpacket in _SELECTING_OPERATORS:
+                return func(stored, *args[1:], **kwargs).float()
+            if func is _ATEN._to_copy.default and kwargs == {"dtype": stored.dtype}:
+                return stored.detach()  # As under autocast, which then converts nothing.
+        args, kwargs = tree_map_only(cls, lambda tensor: tensor.stored.float(), (args, kwargs))
+        return func(*args, **kwargs)
