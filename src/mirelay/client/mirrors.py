@@ -24,6 +24,7 @@ MIRROR_TIMEOUT_S = 3.0  # For a response, and for each chunk beyond its time at 
 MIN_MIRROR_BYTES_PER_S = 1_250_000  # What following the head needs at 200M parameters.
 _CHUNK_BYTES = 4 * 1024 * 1024
 _RETRY_DELAY_S = 300.0
+_HUB_TIMEOUT_S = 15.0
 _MAX_MISS_S = 1.0
 _LAST_COPY_TIMEOUT_FACTOR = 10
 
@@ -64,6 +65,7 @@ async def append_from_url(
     timeout_s: float,
     downlink: RateMeter | None = None,
     chunk_bytes: int | None = None,
+    allows_redirects: bool = False,
 ) -> None:
     """Extend `path` to the end of the file at `url`, or to `max_bytes`. Nothing is verified."""
     downlink, chunk_bytes = downlink or RateMeter(), chunk_bytes or _CHUNK_BYTES
@@ -77,7 +79,7 @@ async def append_from_url(
                 response = await session.get(
                     url,
                     headers=headers,
-                    allow_redirects=False,
+                    allow_redirects=allows_redirects,
                     proxy=find_proxy(url),
                     timeout=aiohttp.ClientTimeout(),  # A session's default ends it after 300 s.
                 )
@@ -180,6 +182,19 @@ class MirrorSet:
                     await asyncio.sleep(timeout_s / 100)
         return None
 
+    async def fetch_hub_file(
+        self, url: str, path: Path, size_bytes: int, read_verified: Callable[[Path], T]
+    ) -> T | None:
+        """As `fetch_file`. The hub may redirect, because the network does not choose its host."""
+        await asyncio.to_thread(path.touch)
+        try:
+            return await self._fetch_url(
+                url, path, size_bytes, read_verified, _HUB_TIMEOUT_S, allows_redirects=True
+            )
+        except (MirrorError, ValueError) as error:
+            _logger.info("Skipping the hub: %s", error)
+            return None
+
     async def _record_failure(self, url: str, timeout_s: float) -> None:
         """A request for an absent file tells an outage from one unreadable file."""
         self.failed_urls.add(url)
@@ -197,11 +212,19 @@ class MirrorSet:
         size_bytes: int,
         read_verified: Callable[[Path], T],
         timeout_s: float,
+        *,
+        allows_redirects: bool = False,
     ) -> T:
         is_resumed = (await asyncio.to_thread(path.stat)).st_size > 0
         async with create_mirror_session() as session:
             await append_from_url(
-                session, url, path, size_bytes, timeout_s=timeout_s, downlink=self._downlink
+                session,
+                url,
+                path,
+                size_bytes,
+                timeout_s=timeout_s,
+                downlink=self._downlink,
+                allows_redirects=allows_redirects,
             )
         try:
             return await asyncio.to_thread(read_verified, path)
@@ -209,4 +232,6 @@ class MirrorSet:
             os.truncate(path, 0)
             if not is_resumed:  # Otherwise another source may have sent the wrong bytes.
                 raise
-        return await self._fetch_url(url, path, size_bytes, read_verified, timeout_s)
+        return await self._fetch_url(
+            url, path, size_bytes, read_verified, timeout_s, allows_redirects=allows_redirects
+        )

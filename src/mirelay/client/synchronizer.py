@@ -11,12 +11,14 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from mirelay.client.errors import InvalidResponseError, NetworkUnavailableError
+from mirelay.client.frozen_blobs import fetch_frozen_tensors
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.transfers import (
     PARTIAL_SUFFIX,
     count_stored_bytes,
     download_blob,
     download_weights,
+    get_snapshot_url_path,
 )
 from mirelay.ledger.lineage import CHECKPOINT_INTERVAL, iterate_lineage
 from mirelay.protocol.api import SNAPSHOT_INTERVAL
@@ -188,6 +190,14 @@ class WeightsSynchronizer:
         return [*kept, archived] if archived.weights_hash in self._cache else kept
 
     async def _download_snapshot(self, record: Version) -> Weights:
+        weights = await self._download_trained_part(record)
+        if weights.manifest.frozen_hash:
+            weights.frozen = await fetch_frozen_tensors(
+                self._client, weights.manifest, self._directory
+            )
+        return weights
+
+    async def _download_trained_part(self, record: Version) -> Weights:
         client, path = self._client, self._get_snapshot_path(record)
         await self._evict_files({path: (await client.get_genesis()).weights.size_bytes})
         try:
@@ -195,7 +205,7 @@ class WeightsSynchronizer:
         except NetworkUnavailableError:
             if client.retry_policy.is_contributor:  # It retries by itself, with less load.
                 raise
-        await client.wait_for_file(f"/v1/versions/{record.version}/weights")
+        await client.wait_for_file(get_snapshot_url_path(await client.get_genesis(), record))
         return await download_weights(client, record, path, is_mirrored=True)
 
     async def _plan_downloads(self, lineage: list[Version]) -> None:

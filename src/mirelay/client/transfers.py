@@ -15,9 +15,11 @@ from mirelay.client.link import RateMeter
 from mirelay.client.mirrors import get_blob_key, get_weights_key
 from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.api import MAX_UPLOAD_CHUNK_BYTES, UploadDeclaration
+from mirelay.protocol.network import Genesis
 from mirelay.protocol.records import Version
 from mirelay.protocol.signing import Purpose, SigningKey
 from mirelay.protocol.types import BlobReference, T
+from mirelay.storage.blobs import has_file_hash
 from mirelay.storage.files import attribute_full_disk
 from mirelay.weights.manifest import Manifest
 from mirelay.weights.model_weights import Weights
@@ -44,6 +46,12 @@ def read_verified_blob(blob_hash: str, path: Path) -> bytes:
     return data
 
 
+def verify_blob_file(blob_hash: str, path: Path) -> Path:
+    if not has_file_hash(path, blob_hash):
+        raise InvalidResponseError(f"blob does not have the expected hash {blob_hash}")
+    return path
+
+
 def read_verified_weights(weights_hash: str, path: Path) -> Weights:
     weights = load_weights(path)
     if (actual := weights.compute_hash()) != weights_hash:
@@ -63,13 +71,26 @@ async def download_blob(
     return await _download_file(client, f"/{key}", mirror_key, path, blob.size_bytes, read_verified)
 
 
+async def download_large_blob(client: NetworkClient, blob: BlobReference, path: Path) -> None:
+    """Make `path` a verified copy of the public `blob`, without holding it in memory."""
+    key, verify_file = get_blob_key(blob.hash), partial(verify_blob_file, blob.hash)
+    await _download_file(client, f"/{key}", key, path, blob.size_bytes, verify_file)
+
+
+def get_snapshot_url_path(genesis: Genesis, version: Version) -> str:
+    """Without the hash, the route adds the frozen blobs."""
+    if genesis.frozen_blobs:
+        return f"/{get_weights_key(version)}"
+    return f"/v1/versions/{version.version}/weights"
+
+
 async def download_weights(
     client: NetworkClient, version: Version, path: Path, *, is_mirrored: bool = False
 ) -> Weights:
     """Make `path` a verified snapshot of `version`, and return its weights."""
     # All snapshots of a network have the same header and tensor sizes.
-    size_bytes = (await client.get_genesis()).weights.size_bytes
-    url_path = f"/v1/versions/{version.version}/weights"
+    genesis = await client.get_genesis()
+    url_path, size_bytes = get_snapshot_url_path(genesis, version), genesis.weights.size_bytes
     mirror_key = get_weights_key(version) if is_mirrored else None
     read_verified = partial(read_verified_weights, version.weights_hash)
     return await _download_file(client, url_path, mirror_key, path, size_bytes, read_verified)

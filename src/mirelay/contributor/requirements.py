@@ -3,6 +3,7 @@
 import math
 from dataclasses import dataclass
 
+from mirelay.client.hub import list_cached_paths
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import MAX_DISK_SNAPSHOT_COUNT, MIN_DISK_SNAPSHOT_COUNT
 from mirelay.client.transfers import fetch_manifest
@@ -34,10 +35,15 @@ class Limits:
 class Requirements:
     def __init__(self, genesis: Genesis, parameters: Parameters) -> None:
         self.snapshot_bytes = genesis.weights.size_bytes
+        frozen_blobs = genesis.frozen_blobs or ()
         self.min_memory_bytes = (
-            _RESIDENT_SNAPSHOT_COUNT * self.snapshot_bytes + _LIBRARY_MEMORY_BYTES
+            _RESIDENT_SNAPSHOT_COUNT * self.snapshot_bytes
+            + sum(item.blob.size_bytes for item in frozen_blobs)
+            + _LIBRARY_MEMORY_BYTES
         )
-        self._other_disk_bytes = parameters.max_upload_bytes
+        self._other_disk_bytes = parameters.max_upload_bytes + sum(
+            item.blob.size_bytes for item in frozen_blobs if not list_cached_paths(item)
+        )
         download_bytes = max(self.snapshot_bytes, parameters.max_upload_bytes)
         self.min_disk_bytes = self._other_disk_bytes + max(
             MIN_DISK_SNAPSHOT_COUNT * self.snapshot_bytes,

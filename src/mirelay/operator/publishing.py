@@ -15,6 +15,7 @@ from mirelay.operator.object_store import ObjectStore
 from mirelay.protocol.api import MAX_PAGE_SIZE, SNAPSHOT_INTERVAL
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.records import Version
+from mirelay.protocol.types import BlobReference
 
 _logger = logging.getLogger(__name__)
 
@@ -27,16 +28,17 @@ class PublicFile:
     read_verified: Callable[[Path], object]
 
 
+def describe_blob(client: NetworkClient, blob: BlobReference) -> PublicFile:
+    return PublicFile(
+        get_blob_key(blob.hash),
+        blob.size_bytes,
+        partial(transfers.download_large_blob, client, blob),
+        partial(transfers.verify_blob_file, blob.hash),
+    )
+
+
 def describe_segments(client: NetworkClient, version: Version) -> list[PublicFile]:
-    return [
-        PublicFile(
-            get_blob_key(blob.hash),
-            blob.size_bytes,
-            partial(transfers.download_blob, client, blob, is_mirrored=True),
-            partial(transfers.read_verified_blob, blob.hash),
-        )
-        for blob in version.segments
-    ]
+    return [describe_blob(client, blob) for blob in version.segments]
 
 
 async def describe_weights(client: NetworkClient, version: Version) -> PublicFile:
@@ -68,6 +70,9 @@ class Publisher:
     async def publish_head(self) -> int:
         """Publish what a newcomer needs for the head, and return the head's version."""
         head = (await self._client.get_head()).version
+        if self._next_version == 0:
+            for item in (await self._client.get_genesis()).frozen_blobs or ():
+                await self._publish_file(describe_blob(self._client, item.blob))
         start = max(head - head % SNAPSHOT_INTERVAL, self._next_version)
         async for version in iterate_versions(self._client, start, head + 1):
             for file in describe_segments(self._client, version):

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
+from typing import Any
 
 import psutil
 import torch
@@ -68,7 +69,7 @@ def reserve_copies(size_bytes: int) -> None:
         budget.reserve_memory(size_bytes, copy_count)
 
 
-def _register_parameter(module: nn.Module, name: str, parameter: nn.Parameter) -> nn.Parameter:
+def _register_parameter(module: nn.Module, name: str, parameter: nn.Parameter) -> Any:
     if _is_skipping_values.get() and not parameter.is_meta:
         return nn.Parameter(parameter.to("meta"), parameter.requires_grad)
     _reserve_tensor(module, name, parameter)

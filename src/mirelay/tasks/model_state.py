@@ -114,7 +114,8 @@ def release_parameters(model: nn.Module, device: str) -> None:
     for parameter in model.parameters():
         value = torch.zeros((), dtype=parameter.dtype, device=device).expand(parameter.shape)
         if parameter.is_meta:
-            torch.utils.swap_tensors(parameter, nn.Parameter(value, parameter.requires_grad))
+            placeholder = nn.Parameter(value, parameter.requires_grad)
+            torch.utils.swap_tensors(parameter, placeholder)  # type: ignore[no-untyped-call]
         else:
             parameter.data = value
     model.to(device)

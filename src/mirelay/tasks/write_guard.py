@@ -1,7 +1,7 @@
 """Refuses an in-place write to a parameter before it takes effect."""
 
 import functools
-from typing import Any
+from typing import Any, TypeGuard
 
 import torch
 from torch import Tensor, UntypedStorage, nn
@@ -69,7 +69,7 @@ class ParameterWriteGuard(TorchDispatchMode):
             )
 
 
-def _has_storage(value: object) -> bool:
+def _has_storage(value: object) -> TypeGuard[Tensor]:
     """A `WidenedTensor` refuses writes itself."""
     is_strided = isinstance(value, Tensor) and value.layout is torch.strided
     return is_strided and not isinstance(value, WidenedTensor)

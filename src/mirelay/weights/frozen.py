@@ -4,7 +4,6 @@ import mmap
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from pathlib import Path
-from weakref import WeakValueDictionary
 
 import msgspec
 import numpy as np
@@ -16,7 +15,6 @@ from mirelay.weights.manifest import NUMPY_DTYPES, Manifest
 from mirelay.weights.model_weights import (
     Array,
     Weights,
-    compute_frozen_hash,
     get_little_endian_bytes,
     has_equal_values,
 )
@@ -27,33 +25,30 @@ _MIN_USED_SHARE = 0.5  # Of a hub file, whose other bytes every machine would do
 
 _TensorLocation = tuple[int, int, str]
 
-_mappings = WeakValueDictionary[tuple[str, int, int], mmap.mmap]()
+
+def map_file(path: Path) -> mmap.mmap:
+    """With a read-only mapping, a task's write would end the process."""
+    with path.open("rb") as file:
+        return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
 
 
-def map_frozen_tensors(manifest: Manifest, blob: FrozenBlob, path: Path) -> dict[str, Array]:
-    """Return the tensors of `blob` as views of `path`, which the caller has verified."""
-    status = path.stat()
-    if (mapping := _mappings.get(key := (blob.blob.hash, status.st_dev, status.st_ino))) is None:
-        mapping = _mappings.setdefault(key, _map_file(path))
-    tensors = {}
-    for index, offset, dtype in blob.tensors:
-        spec = manifest.tensors[index]
-        values = np.frombuffer(mapping, dtype, spec.element_count, offset)
-        tensors[spec.name] = values.reshape(spec.shape)
-    return tensors
+def view_frozen_tensors(
+    manifest: Manifest, mappings: Mapping[FrozenBlob, mmap.mmap]
+) -> dict[str, Array]:
+    return {
+        manifest.tensors[index].name: np.ndarray(
+            manifest.tensors[index].shape, dtype, mapping, offset
+        )
+        for blob, mapping in mappings.items()
+        for index, offset, dtype in blob.tensors
+    }
 
 
 def write_frozen_blobs(
     weights: Weights, directory: Path, hub_paths: Mapping[HubFile, Path]
 ) -> dict[FrozenBlob, Path]:
-    """Return files with all frozen tensors. Those that no hub file has are written to `directory`."""
+    """Return files with all frozen tensors. Those that no hub file has go to `directory`."""
     manifest = weights.manifest
-    if not manifest.frozen_hash:
-        return {}
-    if compute_frozen_hash(manifest, weights.frozen) != manifest.frozen_hash:
-        raise ValueError(
-            "the task changed a parameter that has requires_grad=False; register it as a buffer"
-        )
     remaining = {
         index: weights.frozen[spec.name]
         for index, spec in enumerate(manifest.tensors)
@@ -70,12 +65,6 @@ def write_frozen_blobs(
         locations = _write_tensors(remaining, path := directory / "frozen")
         blobs[FrozenBlob(_describe_file(path), locations)] = path
     return blobs
-
-
-def _map_file(path: Path) -> mmap.mmap:
-    """With a read-only mapping, a task's write would end the process."""
-    with path.open("rb") as file:
-        return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
 
 
 def _match_tensors(
@@ -97,7 +86,7 @@ def _match_tensors(
 
 def _iterate_aligned_tensors(path: Path) -> Iterator[tuple[int, Array]]:
     """Early safetensors files have misaligned tensors, from which torch cannot compute."""
-    mapping = _map_file(path)
+    mapping = map_file(path)
     start = _HEADER_LENGTH_BYTES + int.from_bytes(mapping[:_HEADER_LENGTH_BYTES], "little")
     for entry in msgspec.json.decode(mapping[_HEADER_LENGTH_BYTES:start]).values():
         if entry and "data_offsets" in entry and (dtype := NUMPY_DTYPES.get(entry["dtype"])):

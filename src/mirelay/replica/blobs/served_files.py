@@ -5,22 +5,26 @@ import contextlib
 import logging
 import time
 from collections import OrderedDict
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from pathlib import Path
 from weakref import WeakValueDictionary
 
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.api import SNAPSHOT_INTERVAL
 from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.network import FrozenBlob
 from mirelay.protocol.records import Version
 from mirelay.replica.blobs.rebuilder import REBUILD_ERRORS, ArchiveRequiredError, VersionRebuilder
 from mirelay.replica.blobs.repair import BlobRepair
+from mirelay.replica.blobs.whole_model import list_model_parts
 from mirelay.replica.runtime import ReplicaRuntime
+from mirelay.replica.serving.channel import FileRange
 from mirelay.replica.serving.quotas import Quotas
 from mirelay.storage.blobs import BlobStore, BlobUnavailableError
 from mirelay.storage.snapshots import get_snapshot_path
 
 _VERIFICATION_LIFETIME_S = 60.0
+_MAX_VERIFIED_BYTES_PER_S = 5_000_000  # It extends that lifetime for a file above 300 MB.
 _MAX_VERIFIED_FILE_COUNT = 1024
 _SNAPSHOT_CHECK_INTERVAL_S = 1.0
 
@@ -43,10 +47,11 @@ class _VerifiedFiles:
         """Return False if `path` was deleted after its verification, as by garbage collection."""
         self._records.pop(path, None)
         try:
-            change_time_ns = path.stat().st_ctime_ns
+            status = path.stat()
         except OSError:
             return False
-        self._records[path] = (change_time_ns, time.monotonic() + _VERIFICATION_LIFETIME_S)
+        lifetime_s = max(_VERIFICATION_LIFETIME_S, status.st_size // _MAX_VERIFIED_BYTES_PER_S)
+        self._records[path] = (status.st_ctime_ns, time.monotonic() + lifetime_s)
         if len(self._records) > _MAX_VERIFIED_FILE_COUNT:
             self._records.popitem(last=False)
         return True
@@ -90,6 +95,22 @@ class ServedFiles:
                 if not (is_intact and self._verified_files.add_path(path)):
                     return None
         return path
+
+    async def list_model_parts(
+        self, snapshot_path: Path, blobs: Sequence[FrozenBlob]
+    ) -> list[bytes | FileRange]:
+        paths = {}
+        for blob in blobs:
+            if (path := await self.find_blob_path(blob.blob.hash)) is None:
+                raise RequestError(
+                    ErrorCode.STORAGE_UNAVAILABLE,
+                    f"This replica has no intact copy of {blob.blob.hash}.",
+                )
+            paths[blob] = path
+        try:
+            return await asyncio.to_thread(list_model_parts, snapshot_path, paths)
+        except OSError as error:
+            raise RequestError(ErrorCode.STORAGE_UNAVAILABLE, str(error)) from error
 
     async def fetch_archived_blob(
         self, state: LedgerState, blob_hash: str, quota_key: str | None

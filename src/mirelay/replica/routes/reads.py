@@ -17,7 +17,7 @@ from mirelay.protocol.types import HASH_PATTERN
 from mirelay.replica.blobs.served_files import ServedFiles
 from mirelay.replica.routes.internal import get_caller_identity
 from mirelay.replica.runtime import ReplicaRuntime
-from mirelay.replica.serving.downloads import Download, create_file_download
+from mirelay.replica.serving.downloads import Download, create_file_download, create_joined_download
 from mirelay.replica.serving.http import CONNECTION, create_json_response, parse_integer
 
 BLOB_PATH = f"/v1/blobs/{{hash:{HASH_PATTERN}}}"
@@ -107,13 +107,18 @@ class ReadApi:
         return create_json_response(self._state.versions[start : start + count])
 
     async def get_weights(self, request: web.Request) -> Download:
+        """With a hash in its path, the response omits the tensors of the frozen blobs."""
         state, version = self._state, parse_integer("version", request.match_info["version"])
         if version > state.head.version:
             raise RequestError(
                 ErrorCode.NOT_FOUND, f"Version {version} is above the head {state.head.version}."
             )
         path = await self._files.get_version_path(state, version, _get_quota_key(request))
-        download = create_file_download(request, path)
+        if state.genesis.frozen_blobs and "hash" not in request.match_info:
+            parts = await self._files.list_model_parts(path, state.genesis.frozen_blobs)
+            download = create_joined_download(request, parts)
+        else:
+            download = create_file_download(request, path)
         file_name = f"mirelay-{state.network_id[:8]}-v{version}.safetensors"
         download.headers[hdrs.CONTENT_DISPOSITION] = f'attachment; filename="{file_name}"'
         return download

@@ -59,7 +59,7 @@ class RelayedResponse(_Message):
     status: int
     headers: dict[str, str]
     body: bytes | None
-    download: bytes | FileRange | None
+    download: list[bytes | FileRange] | None
     closes_connection: bool
     priority_account_id: str
     next_request_delay_s: float

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import os
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Iterator
 from io import FileIO
 from pathlib import Path
 
@@ -24,12 +24,10 @@ _WRITE_BUFFER_BYTES = 64 * 1024
 class Download(web.StreamResponse):
     """A response that the middleware sends once it has acquired the client's quota."""
 
-    def __init__(self, source: bytes | FileRange) -> None:
+    def __init__(self, source: list[bytes | FileRange]) -> None:
         super().__init__()
         self.source = source
-        self.content_length = (
-            len(source) if isinstance(source, bytes) else source.stop - source.start
-        )
+        self.content_length = sum(map(_count_bytes, source))
 
     async def send(self, request: web.BaseRequest, pacer: BulkPacer) -> None:
         """Close the connection if the client stalls or the source fails after the headers."""
@@ -55,7 +53,7 @@ class Download(web.StreamResponse):
 
 
 def create_json_download(body: bytes) -> Download:
-    download = Download(body)
+    download = Download([body])
     download.content_type = "application/json"
     return download
 
@@ -66,6 +64,11 @@ def create_file_download(request: web.Request, path: Path) -> Download:
         size_bytes = path.stat().st_size
     except OSError as error:
         raise _create_storage_error(error) from error
+    return create_joined_download(request, [FileRange(os.fsencode(path), 0, size_bytes)])
+
+
+def create_joined_download(request: web.Request, parts: list[bytes | FileRange]) -> Download:
+    size_bytes = sum(map(_count_bytes, parts))
     try:
         start, stop, _ = request.http_range.indices(size_bytes)
     except ValueError:
@@ -77,7 +80,7 @@ def create_file_download(request: web.Request, path: Path) -> Download:
             f"Range must be one interval of bytes that starts below {size_bytes}, "
             f"got {request.headers.get(hdrs.RANGE, '')[:80]!r}.",
         )
-    download = Download(FileRange(os.fsencode(path), start, stop))
+    download = Download(list(_slice_parts(parts, start, stop)))
     download.headers[hdrs.ACCEPT_RANGES] = "bytes"
     if hdrs.RANGE in request.headers:
         download.set_status(web.HTTPPartialContent.status_code)
@@ -98,10 +101,32 @@ async def _acquire_block(request: web.BaseRequest, pacer: BulkPacer, max_bytes: 
     return max_bytes
 
 
-def _iterate_blocks(source: bytes | FileRange) -> AsyncGenerator[bytes, None]:
-    if isinstance(source, bytes):
-        return _split_body(source)
-    return _read_blocks(Path(os.fsdecode(source.path)), source.start, source.stop)
+def _count_bytes(part: bytes | FileRange) -> int:
+    return len(part) if isinstance(part, bytes) else part.stop - part.start
+
+
+def _slice_parts(
+    parts: list[bytes | FileRange], start: int, stop: int
+) -> Iterator[bytes | FileRange]:
+    for part in parts:
+        size_bytes = _count_bytes(part)
+        if (first := max(start, 0)) < (last := min(stop, size_bytes)):
+            if isinstance(part, bytes):
+                yield part[first:last]
+            else:
+                yield FileRange(part.path, part.start + first, part.start + last)
+        start, stop = start - size_bytes, stop - size_bytes
+
+
+async def _iterate_blocks(parts: list[bytes | FileRange]) -> AsyncGenerator[bytes, None]:
+    for part in parts:
+        if isinstance(part, bytes):
+            blocks = _split_body(part)
+        else:
+            blocks = _read_blocks(Path(os.fsdecode(part.path)), part.start, part.stop)
+        async with contextlib.aclosing(blocks):
+            async for block in blocks:
+                yield block
 
 
 async def _split_body(body: bytes) -> AsyncGenerator[bytes, None]:
