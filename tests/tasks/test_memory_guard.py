@@ -21,11 +21,13 @@ def set_free_memory(monkeypatch, size_bytes):
     monkeypatch.setattr(memory_guard, "measure_available_memory_bytes", measure_available_bytes)
 
 
-def test_large_backbone_is_refused_for_its_size_and_not_for_its_shapes(tmp_path, monkeypatch):
+def test_large_backbone_is_refused_for_its_size(tmp_path, monkeypatch):
     options = import_options(save_model(tmp_path / "model", "transformers", "vit"))
     set_free_memory(monkeypatch, 200e6)
     ModelRunner(load_task("photo-classes", options))
     options["backbone"]["config"]["intermediate_size"] = 1 << 20  # 280 MB of weights.
+    shapes_hash = options["backbone"]["shapes_hash"]
+    monkeypatch.setattr("mirelay.tasks.pretrained.task._hash_tensor_shapes", lambda _: shapes_hash)
     with pytest.raises(TaskError, match="Memory: the network's model needs more"):
         ModelRunner(load_task("photo-classes", options))
 

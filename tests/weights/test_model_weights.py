@@ -63,7 +63,7 @@ def test_tensors_must_match_the_manifest(tensors, message):
 @pytest.mark.parametrize(
     ("fields", "message"),
     [
-        ({"dtype": "bfloat16"}, "expected one of"),
+        ({"dtype": "complex64"}, "expected one of"),
         ({"dtype": "float64"}, "expected float32"),
         ({"shape": (-1,)}, "invalid shape"),
         ({"aliases": ("w",)}, "duplicate"),
