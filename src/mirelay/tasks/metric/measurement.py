@@ -1,21 +1,24 @@
 """Measures a metric from the covariances of a task's gradients. It needs no layer types."""
 
+import functools
 import math
 import statistics
 
 import numpy as np
 import torch
-from torch import nn
+from torch import Tensor, nn
 
 from mirelay.tasks.metric.covariance import CovarianceSum
 from mirelay.tasks.metric.metric import Metric, TensorMetric, get_matrix_shape
 from mirelay.tasks.metric.settings import DEFAULT_METRIC_SETTINGS, MetricSettings
 from mirelay.tasks.runner import ModelRunner
-from mirelay.tasks.task import Batch, Dataset, Indices, TaskError
+from mirelay.tasks.task import Batch, Dataset, Indices, Task, TaskError
 from mirelay.weights.manifest import TensorRole
 from mirelay.weights.model_weights import Weights
 
 _MAX_BATCH_SIZE = 16
+# One gradient of a wide matrix is many samples of both covariances, and is costly to add.
+_MIN_WIDE_SIZE, _WIDE_GRADIENT_COUNT = 128, 16
 _MAX_VECTOR_RANK = 8  # Each batch gives a vector's covariance only one sample.
 
 
@@ -27,36 +30,18 @@ def measure_metric(
     settings: MetricSettings = DEFAULT_METRIC_SETTINGS,
 ) -> Metric:
     """Run one forward and one backward pass over the examples at `indices`."""
-    specs = weights.manifest.get_specs(TensorRole.PARAMETER)
-    shapes = {spec.name: get_matrix_shape(spec.shape) for spec in specs}
-    sums = {name: [CovarianceSum(size) for size in shape] for name, shape in shapes.items()}
-    generator, transposed_names = torch.Generator().manual_seed(0), set[str]()
-
-    def add_batch(model: nn.Module, batch: Batch) -> None:
-        transposed_names.update(_list_transposed_weights(model))
-        with torch.enable_grad():
-            losses = runner.task.compute_losses(model, batch, generator)
-            # With random signs, the products of different examples' gradients have a mean of 0.
-            loss = (losses * torch.randn(len(losses), generator=generator).sign().to(losses)).sum()
-        parameters = [model.get_parameter(name) for name in shapes]
-        gradients = torch.autograd.grad(loss, parameters, materialize_grads=True)
-        for (name, shape), gradient in zip(shapes.items(), gradients, strict=True):
-            sums[name][0].add_rows(gradient.reshape(shape).T)
-            sums[name][1].add_rows(gradient.reshape(shape))
-
+    sums, tensors, variances, sensitivities = _GradientSums(runner.task, weights), {}, {}, {}
     batch_count = math.ceil(len(indices) / min(runner.task.recipe.batch_size, _MAX_BATCH_SIZE))
     batches = map(dataset.load_batch, np.array_split(indices, batch_count))
-    runner.map_batches(weights, batches, add_batch)
-
-    tensors, variances, sensitivities = {}, {}, {}
-    for name, shape in shapes.items():
-        row_sum, column_sum = sums.pop(name)
+    runner.map_batches(weights, batches, functools.partial(sums.add_batch, batch_count))
+    for name, shape in sums.shapes.items():
+        row_sum, column_sum = sums.covariances.pop(name)
         if not math.isfinite(trace := row_sum.compute_trace()):
             raise TaskError(f"cannot measure a metric: the gradient of {name!r} is not finite")
         if min(trace, column_sum.compute_trace()) < 1e-30:
             continue
         strengths = [settings.output_strength, settings.input_strength]
-        if name in transposed_names:
+        if name in sums.transposed_names:
             strengths.reverse()
         rank = settings.rank if min(shape) > 1 else _MAX_VECTOR_RANK
         rows, row_share = row_sum.create_factor(strengths[0], rank)
@@ -69,7 +54,37 @@ def measure_metric(
     scales = _compute_scales(variances, sensitivities)
     default = TensorMetric(scale=statistics.median(scales.values() or [1.0]))
     tensors = {name: item._replace(scale=scales[name]) for name, item in tensors.items()}
-    return Metric(weights.manifest, dict.fromkeys(shapes, default) | tensors)
+    return Metric(weights.manifest, dict.fromkeys(sums.shapes, default) | tensors)
+
+
+class _GradientSums:
+    def __init__(self, task: Task, weights: Weights) -> None:
+        specs = weights.manifest.get_specs(TensorRole.PARAMETER)
+        self.shapes = {spec.name: get_matrix_shape(spec.shape) for spec in specs}
+        self.covariances = {name: [*map(CovarianceSum, item)] for name, item in self.shapes.items()}
+        self.transposed_names: list[str] = []
+        self._task, self._generator = task, torch.Generator().manual_seed(0)
+        self._pending: dict[str, Tensor] = {}
+        self._added_count = 0
+
+    def add_batch(self, batch_count: int, model: nn.Module, batch: Batch) -> None:
+        self.transposed_names = _list_transposed_weights(model)
+        with torch.enable_grad():
+            losses = self._task.compute_losses(model, batch, self._generator)
+            # With random signs, the products of different examples' gradients have a mean of 0.
+            signs = torch.randn(len(losses), generator=self._generator).sign()
+            loss = (losses * signs.to(losses)).sum()
+        parameters = [model.get_parameter(name) for name in self.shapes]
+        gradients = torch.autograd.grad(loss, parameters, materialize_grads=True)
+        self._added_count += 1
+        is_group_end = self._added_count * _WIDE_GRADIENT_COUNT % batch_count < _WIDE_GRADIENT_COUNT
+        for (name, shape), gradient in zip(self.shapes.items(), gradients, strict=True):
+            matrix = gradient.reshape(shape) + self._pending.pop(name, 0)
+            if is_group_end or min(shape) < _MIN_WIDE_SIZE:
+                self.covariances[name][0].add_rows(matrix.T)
+                self.covariances[name][1].add_rows(matrix)
+            else:
+                self._pending[name] = matrix
 
 
 def _compute_scales(
