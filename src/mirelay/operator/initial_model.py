@@ -219,7 +219,7 @@ def load_initial_model(specification: NetworkSpecification, directory: Path) -> 
         weights = load_weights(directory / _WEIGHTS_FILE_NAME)
     except (OSError, CalibrationError, TaskError, SnapshotError) as error:
         raise ConfigError(f"Cannot read the initial model in {directory}: {error}") from error
-    if weights.manifest != ModelRunner(task).manifest:
+    if weights.manifest.tensors != ModelRunner(task).manifest.tensors:
         raise ConfigError(
             f"The initial model in {directory} has other tensors than task={specification.task!r} "
             f"with task_options={specification.task_options}."

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from mirelay.ledger.machine import create_genesis_entry
 from mirelay.operator.estimates import DailyEstimate, estimate_day
+from mirelay.operator.genesis_weights import write_genesis_weights
 from mirelay.operator.initial_model import (
     InitialModel,
     calibrate_model,
@@ -47,9 +48,8 @@ from mirelay.tasks.registry import find_task_source
 from mirelay.tasks.sequences.options import SEQUENCE_SUFFIXES
 from mirelay.tasks.source_imports import compute_import_hashes
 from mirelay.validation.calibration import encode_calibration
-from mirelay.weights.manifest import Manifest
+from mirelay.weights.manifest import Manifest, TensorRole
 from mirelay.weights.segment import get_turn_byte_budget
-from mirelay.weights.snapshot import save_weights
 
 # Lets a contributor split a turn into several segments, each with its own header and buffers.
 _UPLOAD_HEADROOM_FACTOR = 2
@@ -67,7 +67,9 @@ def plan_network(specification: NetworkSpecification) -> DailyEstimate:
     return estimate_day(
         parameters,
         turn_bytes=turn_bytes,
-        snapshot_bytes=sum(spec.byte_count for spec in manifest.tensors),
+        snapshot_bytes=sum(
+            spec.byte_count for spec in manifest.tensors if spec.role is not TensorRole.FROZEN
+        ),
         node_count=len(specification.replicas) + specification.get_validator_count(),
     )
 
@@ -132,7 +134,7 @@ def _write_directories(
     turn_bytes = _compute_turn_bytes(specification, model.weights.manifest)
     with tempfile.TemporaryDirectory(dir=layout.directory) as name:
         weights_path = Path(name) / "weights"
-        save_weights(model.weights, weights_path)
+        frozen_paths = write_genesis_weights(specification, model.weights, weights_path)
         options = dict(specification.task_options)
         has_processor = specification.task in SEQUENCE_SUFFIXES
         processor_paths = [Path(options.pop("processor_file"))] if has_processor else []
@@ -155,13 +157,16 @@ def _write_directories(
             ),
             weights_hash=model.weights.compute_hash(),
             weights=_compute_blob_reference(weights_path),
+            frozen_blobs=tuple(frozen_paths) or UNSET,
         )
         network_id = create_genesis_entry(genesis).hash
         _write_nodes(specification, layout, network_id, operator_key, member_keys, turn_bytes)
         save_minimum_turn_ms(layout.operator_directory, model.minimum_turn_ms)
         for index in range(len(specification.replicas)):
             data_directory = layout.get_data_directory(Role.REPLICA, index)
-            initialize_data_directory(data_directory, genesis, [weights_path, *processor_paths])
+            initialize_data_directory(
+                data_directory, genesis, [weights_path, *processor_paths, *frozen_paths.values()]
+            )
 
 
 def _write_nodes(
