@@ -6,6 +6,7 @@ from mirelay.ledger.rules import (
     administration,
     archives,
     assignment,
+    audits,
     confirmations,
     credits,
     evaluations,
@@ -106,7 +107,7 @@ def _decide_validator_request(
         case commands.ReportGate():
             return verdicts.report_gate(state, validator.index, request)
         case commands.ReportAudit():
-            return review.report_audit(state, validator.index, request)
+            return audits.report_audit(state, validator.index, request)
         case commands.ReportChallenge():
             return review.report_challenge(state, validator.index, request)
         case commands.ReportConfirmation():

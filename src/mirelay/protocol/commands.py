@@ -124,7 +124,8 @@ class ReportGate(_Request, frozen=True, tag="report_gate"):
 class ReportAudit(_Request, frozen=True, tag="report_audit"):
     turn_id: Natural
     subject_hash: Hash
-    score_micros: Natural  # A full warm-up turn of the calibration scores one million.
+    score_micros: Natural  # See docs/pay.md.
+    example_count: Natural = 0  # The secret examples behind the score.
 
 
 class ReportChallenge(_Request, frozen=True, tag="report_challenge"):

@@ -79,6 +79,7 @@ class Audit(Message, frozen=True):
     validator_index: int
     reward: int
     score_micros: int | None = None  # None in format 1, which measured another quantity.
+    example_count: int | UnsetType = UNSET  # Absent before rules version 4.
 
 
 class Evaluation(Message, frozen=True):

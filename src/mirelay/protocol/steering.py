@@ -11,22 +11,19 @@ MAX_RATE_STEP = 2  # The ratio of the rates of two consecutive revisions.
 MIN_RATE_FACTOR_MICROS = MICROS_PER_UNIT // 32
 MAX_RATE_FACTOR_MICROS = 8 * MICROS_PER_UNIT
 MAX_METRIC_BYTES = 256 * 1024 * 1024
-MAX_STATE_LENGTH = 8192
 
 _FIRST_STEERED_VERSION = 4
 
 _RateFactor = Annotated[int, Meta(ge=MIN_RATE_FACTOR_MICROS, le=MAX_RATE_FACTOR_MICROS)]
-_State = Annotated[str, Meta(max_length=MAX_STATE_LENGTH)]
 
 
 class Steering(Message, frozen=True, kw_only=True):
-    """JSON text fields keep floating-point values out of the hash chain."""
+    """JSON text keeps floating-point values out of the hash chain."""
 
     version: Natural = 0  # At which it was measured.
     rate_factor_micros: _RateFactor = MICROS_PER_UNIT  # Multiplies the recipe's learning rate.
     metric: BlobReference | None = None
-    limits_json: _State | None = None  # The gate's public limits.
-    pay_json: _State | None = None  # The public state of the score.
+    limits_json: str | None = None  # The gate's public limits.
 
     @property
     def rate_factor(self) -> float:

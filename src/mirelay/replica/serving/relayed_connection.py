@@ -60,7 +60,7 @@ class RelayedConnection:
         self,
         request: web.Request,
         response: web.StreamResponse,
-        download: bytes | FileRange | None = None,
+        download: list[bytes | FileRange] | None = None,
     ) -> None:
         """With `download`, return when it has ended, so that it holds its quota until then."""
         await request.app.on_response_prepare.send(request, response)
