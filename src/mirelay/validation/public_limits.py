@@ -13,7 +13,7 @@ _Positive = Annotated[float, msgspec.Meta(gt=0)]
 
 
 class GateLimits(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
-    """Derived from a reference turn by `references.measure_limits`, and stored in the ledger."""
+    """Derived from reference turns by `references.measure_limits`, and stored in the ledger."""
 
     format_version: Literal[3] = 3
     step_count: _Count
@@ -26,16 +26,21 @@ class GateLimits(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
     reference_norm: _Positive
     min_norm: float
     max_norm: _Positive
-    """All norms are in the turn's metric."""
+    """These three norms are in the turn's metric."""
+    euclidean_norm: _Positive
+    """Of the reference delta. It selects the precision of the validators' forward passes."""
     max_buffer_changes: dict[str, float]
-    """Limits on `public_checks.compute_buffer_changes`. An absent buffer must not change."""
-    reference_curvature: float = 0.0
+    """By the name of a buffer, or by its last component. Any other buffer must not change."""
     slope_deviation: float = 0.0
-    """Of one example's loss along the reference delta. Both are 0 in formats 1 and 2."""
+    """Of the change in one example's loss by the reference delta. It is 0 in formats 1 and 2."""
 
     @property
     def has_reference(self) -> bool:
         return self.slope_deviation > 0
+
+    def get_buffer_limit(self, name: str) -> float:
+        limits = self.max_buffer_changes
+        return limits.get(name, limits.get(name.rpartition(".")[2], 0.0))
 
     def compute_slope_error(self, norm: float, example_count: int) -> float:
         """Return the standard error of the mean slope of a trained delta with that `norm`."""
@@ -60,7 +65,7 @@ def adapt_limits(limits: GateLimits, recipe: RecipeSettings, parent_version: int
         min_norm=ratio * limits.min_norm,
         # The delta of a long turn shrinks more slowly than the rate (journal/validation-rule.md).
         max_norm=max(ratio, math.sqrt(ratio)) * limits.max_norm,
-        reference_curvature=ratio**2 * limits.reference_curvature,
+        euclidean_norm=ratio * limits.euclidean_norm,
         slope_deviation=ratio * limits.slope_deviation,
     )
 
@@ -106,6 +111,7 @@ def _convert_calibration(old: _Calibration) -> GateLimits:
         learning_rate=old.learning_rate,
         rate_factor=old.rate_factor,
         reference_norm=old.typical_norm or old.norm_range.high,
+        euclidean_norm=old.typical_norm or old.norm_range.high,
         min_norm=old.norm_range.low / (100 if is_format_1 else 1),
         max_norm=old.norm_range.high * (8 if is_format_1 else 1),
         max_buffer_changes={

@@ -16,7 +16,7 @@ from mirelay.weights.model_weights import FloatArray, Weights
 GRADIENT_INTERVAL = 8
 ANCHOR_VERSION_COUNT = 8
 
-_MAX_EXAMPLE_COUNT = 4096
+_BASE_EXAMPLE_COUNT, _EXAMPLES_PER_VERSION = 4096, 16
 _BIAS_PENALTY = 0.5  # Keeps the bias of a class without secret examples finite.
 _MAX_ITERATION_COUNT = 20
 _MAX_LOGIT_COUNT = 1 << 23
@@ -29,11 +29,28 @@ class SecretGradient(NamedTuple):
     example_count: int
 
 
+def count_gradient_examples(secret_data: Dataset, version: int) -> int:
+    """A later turn has a smaller benefit, so measuring it needs more examples."""
+    return min(len(secret_data), max(_BASE_EXAMPLE_COUNT, _EXAMPLES_PER_VERSION * version))
+
+
+def compute_gradient_interval(secret_data: Dataset, version: int) -> int:
+    """Return the number of versions between two gradients, which bounds the cost per version."""
+    count = max(count_gradient_examples(secret_data, version), _BASE_EXAMPLE_COUNT)
+    return GRADIENT_INTERVAL * count // _BASE_EXAMPLE_COUNT
+
+
 def compute_secret_gradient(
-    runner: ModelRunner, anchor: Weights, secret_data: Dataset, generator: np.random.Generator
+    runner: ModelRunner,
+    anchor: Weights,
+    secret_data: Dataset,
+    generator: np.random.Generator,
+    version: int = 0,
 ) -> SecretGradient:
     """`anchor` is the mean of the last `ANCHOR_VERSION_COUNT` versions."""
-    indices = generator.permutation(len(secret_data))[:_MAX_EXAMPLE_COUNT]
+    indices = generator.permutation(len(secret_data))[
+        : count_gradient_examples(secret_data, version)
+    ]
     arguments = runner, anchor, secret_data, indices
     raw = calibrated = compute_mean_gradient(*arguments, runner.task.compute_losses)
     if (compute_losses := fit_calibrated_loss(*arguments)) != runner.task.compute_losses:

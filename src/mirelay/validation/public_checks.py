@@ -1,0 +1,103 @@
+"""The checks that read no secret. A client runs them first, so failing one forfeits the deposit."""
+
+import dataclasses
+import math
+from typing import NamedTuple
+
+import numpy as np
+import torch
+from torch import Tensor
+from torch.utils.dlpack import from_dlpack
+
+from mirelay.tasks.metric.metric import Metric
+from mirelay.validation.findings import Finding, ReasonCode
+from mirelay.validation.public_limits import GateLimits
+from mirelay.weights.manifest import TensorRole
+from mirelay.weights.model_weights import Array, FloatArray, Weights
+
+# A validator's. The client has none, so that another processor's rounding cannot cause a forfeit.
+ROUNDING_TOLERANCE = 0.01
+
+_CODEC_MARGIN = 0.95  # Encoding the result again changes its norm by a few percent.
+
+
+class Delta(NamedTuple):
+    values: FloatArray
+    norm: float
+    """In the metric. It is not finite if a parameter is not."""
+    direction: Tensor
+    """The whitened delta, with a Euclidean norm of 1."""
+
+
+def measure_delta(metric: Metric, parent: Weights, child: Weights) -> Delta:
+    values = from_dlpack(child.parameters) - from_dlpack(parent.parameters)
+    whitened = metric.multiply_vector(values, 0.5)
+    norm = math.sqrt(float(whitened.square().sum()))  # Unlike `norm`, `sum` accumulates pairwise.
+    return Delta(values.numpy(), norm, whitened.div_(norm or 1))
+
+
+def check_public_limits(
+    limits: GateLimits, parent: Weights, child: Weights, delta: Delta, tolerance: float = 0.0
+) -> Finding | None:
+    """A value may pass its limit by the share `tolerance` of that limit."""
+    if not math.isfinite(delta.norm) and not np.isfinite(child.parameters).all():
+        return Finding(ReasonCode.NON_FINITE)
+    for spec in child.manifest.get_specs(TensorRole.BUFFER):
+        if not np.isfinite(buffer := child.buffers[spec.name]).all():
+            return Finding(ReasonCode.NON_FINITE, tensor_name=spec.name)
+        if spec.is_non_negative and (buffer < 0).any():
+            return Finding(ReasonCode.INVALID_STRUCTURE, tensor_name=spec.name)
+    if delta.norm < (1 - tolerance) * limits.min_norm:
+        return Finding(ReasonCode.NORM_TOO_SMALL, delta.norm, limits.min_norm)
+    if not delta.norm <= (1 + tolerance) * limits.max_norm:
+        return Finding(ReasonCode.NORM_TOO_LARGE, delta.norm, limits.max_norm)
+    for name, change in compute_buffer_changes(parent, child).items():
+        if change > (1 + tolerance) * (limit := limits.get_buffer_limit(name)):
+            return Finding(ReasonCode.BUFFER_CHANGE, change, limit, name)
+    return None
+
+
+def compute_buffer_changes(parent: Weights, child: Weights) -> dict[str, float]:
+    """Return the largest change in each buffer, which is logarithmic for large float values.
+
+    Buffers are replaced, not added to, so the norm does not limit them. A huge running variance
+    in one channel does little harm, but would disable that channel for many turns, and a counter
+    at its maximum would overflow in the next turn.
+    """
+    return {
+        name: float(
+            np.abs(_compress_range(child.buffers[name]) - _compress_range(buffer)).max(initial=0)
+        )
+        for name, buffer in parent.buffers.items()
+    }
+
+
+def shrink_child(limits: GateLimits, parent: Weights, child: Weights, delta: Delta) -> Weights:
+    """Scale a delta above `max_norm`, and clip the buffers. Later turns apply their remainder."""
+    factor = _CODEC_MARGIN * limits.max_norm / delta.norm if delta.norm > limits.max_norm else 1.0
+    result, buffers = interpolate_weights(parent, child, factor), {}
+    for name, buffer in result.buffers.items():
+        center, radius = _compress_range(parent.buffers[name]), limits.get_buffer_limit(name)
+        bounds = center - _CODEC_MARGIN * radius, center + _CODEC_MARGIN * radius
+        if buffer.dtype.kind == "f":
+            clipped = np.clip(buffer, np.sinh(bounds[0]), np.sinh(bounds[1]))
+        else:
+            clipped = np.clip(buffer, np.ceil(bounds[0]), np.floor(bounds[1]))
+        buffers[name] = np.array(clipped if radius else parent.buffers[name], buffer.dtype)
+    return dataclasses.replace(result, buffers=buffers)
+
+
+def interpolate_weights(parent: Weights, child: Weights, share: float) -> Weights:
+    """Apply `share` of the change in parameters and float buffers. Others are those of `child`."""
+    result = child.allocate_child()
+    start, end = from_dlpack(parent.parameters), from_dlpack(child.parameters)
+    torch.lerp(start, end, share, out=torch.from_numpy(result.parameters))
+    for name, buffer in result.buffers.items():
+        if buffer.dtype.kind == "f":
+            buffer[...] = parent.buffers[name] + share * (buffer - parent.buffers[name])
+    return result
+
+
+def _compress_range(buffer: Array) -> Array:
+    values = buffer.astype(np.float64)
+    return np.arcsinh(values) if buffer.dtype.kind == "f" else values

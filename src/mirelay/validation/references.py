@@ -1,0 +1,122 @@
+"""Derives the public limits from honest turns on secret examples (journal/bounded-gate.md)."""
+
+import math
+import statistics
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+
+from mirelay.tasks.metric.metric import Metric
+from mirelay.tasks.recipe import RecipeSettings
+from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
+from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.task import Dataset
+from mirelay.validation.calibration import CalibrationError
+from mirelay.validation.public_checks import compute_buffer_changes, measure_delta
+from mirelay.validation.public_limits import GateLimits, compute_peak_rate_factor
+from mirelay.weights.model_weights import Weights
+
+MAX_NORM_RATIO = 1.5
+
+_TURN_COUNT = 2
+_STEP_COUNT = 16  # Momentum has then nearly reached its steady state.
+_HELD_OUT_EXAMPLE_COUNT = 128
+_MAX_SPEED_RATIO = 4  # Of a contributor's machine to the operator's.
+_MIN_NORM_RATIO = 1e-4  # A turn may have one step, on examples that the model already fits.
+
+
+class _Reference(NamedTuple):
+    norm: float
+    euclidean_norm: float
+    deviation: float
+    buffer_changes: dict[str, float]
+
+
+def measure_limits(
+    runner: ModelRunner,
+    recipe: RecipeSettings,
+    metric: Metric,
+    head: Weights,
+    version: int,
+    secret_data: Dataset,
+    generator: np.random.Generator,
+    *,
+    step_count: int,
+    max_step_count: int | None = None,
+    on_step: Callable[[], None] = lambda: None,
+) -> GateLimits:
+    """`step_count` is that of a turn on the operator's machine. `on_step` precedes each step."""
+    max_step_count = max_step_count or _MAX_SPEED_RATIO * step_count
+    if recipe.is_preconditioned:
+        reference_step_count = max(recipe.update_example_count // recipe.batch_size, 1)
+    else:
+        reference_step_count = min(max_step_count, _STEP_COUNT)
+
+    def measure_reference() -> _Reference:
+        held_out, pool = np.split(
+            generator.permutation(len(secret_data)), [_HELD_OUT_EXAMPLE_COUNT]
+        )
+        indices = pool[: reference_step_count * recipe.batch_size]
+        seed = int(generator.integers(1 << 62))
+        with start_recipe_session(
+            runner, recipe, head, secret_data, indices, seed=seed, metric=metric
+        ) as session:
+            for _ in range(reference_step_count):
+                on_step()
+                run_recipe_step(session, recipe, version)
+            child = session.get_live_weights()
+        delta = measure_delta(metric, head, child)
+        _check_reference_norm(delta.norm)
+        before, after = (
+            runner.compute_losses(item, secret_data, held_out) for item in (head, child)
+        )
+        is_finite = np.isfinite(before) & np.isfinite(after)
+        if not is_finite.any():
+            raise CalibrationError("after a reference turn, the loss on secret_data is not finite")
+        return _Reference(
+            delta.norm,
+            float(np.linalg.norm(delta.values)),
+            float((after[is_finite] - before[is_finite]).std()),
+            compute_buffer_changes(head, child),
+        )
+
+    references = [measure_reference() for _ in range(_TURN_COUNT)]
+    norm = statistics.fmean(item.norm for item in references)
+    step_ratio = max(max_step_count / reference_step_count, 1)
+    return GateLimits(
+        step_count=step_count,
+        max_step_count=max_step_count,
+        learning_rate=recipe.learning_rate,
+        rate_factor=compute_peak_rate_factor(recipe, version),
+        reference_norm=norm,
+        min_norm=_MIN_NORM_RATIO * norm,
+        # Steering compensates for a tight cap. A fixed rate needs one that fits the longest turn.
+        max_norm=MAX_NORM_RATIO * norm * (1 if recipe.is_preconditioned else math.sqrt(step_ratio)),
+        euclidean_norm=statistics.fmean(item.euclidean_norm for item in references),
+        max_buffer_changes=_derive_buffer_limits(head, references, step_ratio),
+        slope_deviation=statistics.fmean(item.deviation for item in references),
+    )
+
+
+def _check_reference_norm(norm: float) -> None:
+    if not math.isfinite(norm):
+        raise CalibrationError("a reference turn produced NaN or infinity; lower the learning rate")
+    if norm == 0:
+        raise CalibrationError(
+            "a reference turn did not change the weights; either the learning rate is so high that "
+            "the gradients have vanished, or so low that float32 rounds each step to zero"
+        )
+
+
+def _derive_buffer_limits(
+    head: Weights, references: list[_Reference], step_ratio: float
+) -> dict[str, float]:
+    """Buffers share a limit by the last component of their name, which keeps the record short."""
+    limits: dict[str, float] = {}
+    for name, buffer in head.buffers.items():
+        if change := max(item.buffer_changes[name] for item in references):
+            growth = math.sqrt(step_ratio) if buffer.dtype.kind == "f" else step_ratio
+            key = name.rpartition(".")[2]
+            limits[key] = max(limits.get(key, 0), round(1.5 * growth * change + 1, 2))
+    return limits

@@ -1,0 +1,187 @@
+"""The gate's tests on secret examples. They only refuse, and their findings carry no value.
+
+journal/bounded-gate.md has the measurements behind the constants.
+"""
+
+import math
+from collections.abc import Iterator
+
+import numpy as np
+import torch
+
+from mirelay.tasks.runner import Losses, ModelRunner
+from mirelay.tasks.task import Dataset, Indices, TaskError
+from mirelay.validation.findings import Finding, ReasonCode
+from mirelay.validation.group_harm import GroupMonitor
+from mirelay.validation.public_checks import Delta, interpolate_weights
+from mirelay.validation.public_limits import GateLimits
+from mirelay.validation.secret_gradient import SecretGradient
+from mirelay.validation.secret_sample import (
+    MIN_SECRET_EXAMPLE_COUNT,
+    NonFiniteLossError,
+    SecretSample,
+    compute_z_score,
+)
+from mirelay.weights.model_weights import Weights
+
+_EXAMPLE_COUNTS = (64, 128, 256, 512)
+
+# In standard errors.
+_MIN_SLOPE, _SLOPE_AT_CAP, _MAX_SLOPE_CREDIT = -1.3, 1.1, 2.0
+_UNCALIBRATED_MARGIN = 2.0  # A skewed collection shifts the class biases, and so that slope.
+_SMALL_DELTA_CREDIT = 1.5
+_ACCEPTED_Z_SCORE, _REFUSED_Z_SCORE, _CONCLUSIVE_Z_SCORE = -0.7, 0.8, 4.0
+
+_TYPICAL_NORM_RATIO = 0.8  # Of a skewed turn to the reference turns.
+# In deviations of the reference turns.
+_MAX_HARM, _FORFEIT_HARM = 0.4, 2.0
+_MIN_SENSITIVITY = 0.1
+
+# After a harmful version, or on an unusually good one, a test could otherwise refuse every turn.
+_MAX_REFUSAL_COUNT = 11  # The stock client stops at its twelfth consecutive refusal.
+
+
+class _Comparison:
+    """Growing samples for one gate. `parent` is evaluated once on each."""
+
+    def __init__(self, checker: "SecretChecker", parent: Weights, parts: list[Indices]) -> None:
+        self.parent, self._checker, self._parts = parent, checker, parts
+        self.samples = [checker.create_sample(parent, parts[0])]
+
+    def iterate_harms(self, weights: Weights) -> Iterator[Losses]:
+        harms = np.empty(0)
+        for index, part in enumerate(self._parts):
+            if index == len(self.samples):
+                self.samples.append(self._checker.create_sample(self.parent, part))
+            yield (harms := np.append(harms, self.samples[index].measure_harms(weights)))
+
+
+class SecretChecker:
+    """One thread at a time may use it. In a validator, `generator` must have a secret seed."""
+
+    def __init__(
+        self, runner: ModelRunner, secret_data: Dataset, generator: np.random.Generator
+    ) -> None:
+        if len(secret_data) < MIN_SECRET_EXAMPLE_COUNT:
+            raise TaskError(
+                f"secret_data has {len(secret_data)} examples, "
+                f"expected at least {MIN_SECRET_EXAMPLE_COUNT}"
+            )
+        self._runner, self._dataset, self._generator = runner, secret_data, generator
+        self._groups = GroupMonitor(secret_data, generator)
+        self._prepared: _Comparison | None = None
+
+    def create_sample(self, parent: Weights, indices: Indices) -> SecretSample:
+        seed = int(self._generator.integers(1 << 62))
+        return SecretSample(self._runner, self._dataset, parent, indices, seed)
+
+    def prepare_parent(self, parent: Weights | None) -> None:
+        """Draw the next gate's sample and evaluate `parent` on it, or discard that with None."""
+        self._prepared = None if parent is None else self._take_comparison(parent)
+
+    def check_child(
+        self,
+        limits: GateLimits,
+        gradient: SecretGradient,
+        parent: Weights,
+        child: Weights,
+        delta: Delta,
+        refusal_count: int = 0,
+    ) -> Finding | None:
+        """`child` has passed the public checks. `refusal_count` is that of its earlier siblings."""
+        try:
+            return self._check_child(limits, gradient, parent, child, delta, refusal_count)
+        except NonFiniteLossError:
+            return Finding(ReasonCode.NON_FINITE_LOSS)
+
+    def find_severe_harm(
+        self, limits: GateLimits, parent: Weights, child: Weights, delta: Delta
+    ) -> Finding | None:
+        """Judge a challenge without evidence. A working gate accepts no such `child`."""
+        sample = self.create_sample(parent, self._groups.draw_order()[: _EXAMPLE_COUNTS[-1]])
+        try:
+            harms = sample.measure_harms(child)
+        except NonFiniteLossError:
+            return Finding(ReasonCode.NON_FINITE_LOSS)
+        limit = _FORFEIT_HARM * _compute_harm_unit(limits, delta, harms)
+        is_harmful = compute_z_score(harms, limit) > _CONCLUSIVE_Z_SCORE
+        return Finding(ReasonCode.HARM) if is_harmful else None
+
+    def _check_child(
+        self,
+        limits: GateLimits,
+        gradient: SecretGradient,
+        parent: Weights,
+        child: Weights,
+        delta: Delta,
+        refusal_count: int,
+    ) -> Finding | None:
+        comparison = self._take_comparison(parent)
+        harms = next(comparison.iterate_harms(child))
+        unit, norm_ratio = (
+            _compute_harm_unit(limits, delta, harms),
+            delta.norm / limits.reference_norm,
+        )
+        relaxation = max(refusal_count - 1, 0) / 2
+        if compute_z_score(harms, _MAX_HARM * unit * min(1 + relaxation, 3)) > 2:
+            return Finding(ReasonCode.HARM)
+        if harms.std() < _MIN_SENSITIVITY * limits.slope_deviation * min(
+            norm_ratio, math.sqrt(norm_ratio)
+        ):
+            return Finding(ReasonCode.NO_BENEFIT)
+        if refusal_count >= _MAX_REFUSAL_COUNT:
+            return None
+        group = self._groups.find_harmed_group(
+            comparison.samples[0].indices,
+            harms,
+            lambda indices: self.create_sample(parent, indices).measure_harms(child),
+            unit * (1 + relaxation),
+        )
+        if group is not None:
+            return Finding(ReasonCode.GROUP_HARM, group=group, is_near_limit=True)
+        slope = _measure_slope(limits, gradient, delta, harms) + relaxation
+        if slope < _MIN_SLOPE:
+            return Finding(ReasonCode.NO_BENEFIT, is_near_limit=slope > -_CONCLUSIVE_Z_SCORE)
+        size = min(norm_ratio / _TYPICAL_NORM_RATIO, 1)
+        credit = min(slope, _MAX_SLOPE_CREDIT + relaxation) + _SMALL_DELTA_CREDIT * (1 - size)
+        # A large delta can have a low loss, and still damage the export, which averages versions.
+        if compute_z_score(harms) - credit < _ACCEPTED_Z_SCORE and norm_ratio < 2:
+            return None
+        for harms in comparison.iterate_harms(
+            interpolate_weights(parent, child, max(size, 0.25) / 2)
+        ):
+            z_score = compute_z_score(harms) - credit
+            if z_score > _CONCLUSIVE_Z_SCORE:
+                break
+            bounds = _ACCEPTED_Z_SCORE, _REFUSED_Z_SCORE
+            if z_score < np.interp(len(harms), (0, _EXAMPLE_COUNTS[-1]), bounds):
+                return None
+        return Finding(ReasonCode.NO_BENEFIT, is_near_limit=True)
+
+    def _take_comparison(self, parent: Weights) -> _Comparison:
+        prepared, self._prepared = self._prepared, None
+        if prepared is not None and prepared.parent is parent:
+            return prepared
+        # The first sample screens the groups, so it needs an example of most.
+        counts = _EXAMPLE_COUNTS[self._groups.group_count > _EXAMPLE_COUNTS[0] :]
+        return _Comparison(self, parent, np.split(self._groups.draw_order(), counts)[:-1])
+
+
+def _compute_harm_unit(limits: GateLimits, delta: Delta, harms: Losses) -> float:
+    if not limits.has_reference:
+        return float(harms.std()) or math.inf
+    return limits.slope_deviation * max(delta.norm / limits.reference_norm, 1)
+
+
+def _measure_slope(
+    limits: GateLimits, gradient: SecretGradient, delta: Delta, harms: Losses
+) -> float:
+    """Return the decrease in loss at the anchor in standard errors, less a penalty for the norm."""
+    count, values = gradient.example_count, torch.from_numpy(delta.values)
+    error = max(limits.compute_slope_error(delta.norm, count), harms.std() / math.sqrt(count))
+    raw, calibrated = (
+        -float(torch.from_numpy(item) @ values) / (float(error) or math.inf)
+        for item in (gradient.raw, gradient.calibrated)
+    )
+    penalty = _SLOPE_AT_CAP * (delta.norm / limits.max_norm) ** 2
+    return min(raw + _UNCALIBRATED_MARGIN, calibrated) - penalty
