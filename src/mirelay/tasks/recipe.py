@@ -62,8 +62,16 @@ class RecipeSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw
     """
     label_counts: tuple[Annotated[int, Meta(ge=0, le=1 << 40)], ...] = ()
     """Of each class in unskewed data. If set, a plain cross-entropy is corrected for skew."""
+    epsilon: Annotated[float, Meta(ge=0.1, le=32)] | None = None
+    """Makes each turn differentially private for each of its examples.
+
+    Off by default, because most of the gain is lost (journal/private-turns.md). Set it if it must
+    stay secret which examples were used, and collections have about 1,000 examples or more.
+    """
 
     def __post_init__(self) -> None:
+        if self.epsilon is not None and (self.optimizer, self.epoch_limit) != ("natural", 1):
+            raise ValueError("epsilon requires optimizer='natural' and epoch_limit=1")
         if self.learning_rate is None and self.optimizer != "task":
             raise ValueError(f"optimizer={self.optimizer!r} requires a learning_rate")
 
@@ -94,6 +102,8 @@ def collect_settings(
 ) -> dict[str, Any]:
     """Return the fields of `RecipeSettings` that the task or the operator specifies."""
     # Muon and further epochs reveal more of each example (journal/membership-inference.md).
+    if overrides.get("epsilon") is not None:
+        overrides = {"optimizer": "natural", "epoch_limit": 1, **overrides}
     has_own_optimizer = task.recipe.create_optimizer is not create_default_optimizer
     fields: dict[str, Any] = {
         "optimizer": "task" if has_own_optimizer else "adamw",

@@ -18,6 +18,7 @@ from mirelay.tasks.label_shift import (
 from mirelay.tasks.metric.metric import Metric, create_euclidean_metric
 from mirelay.tasks.optimizers import create_optimizer
 from mirelay.tasks.preconditioned import PreconditionedOptimizer
+from mirelay.tasks.private_training import start_private_session
 from mirelay.tasks.recipe import RecipeSettings
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.session import TrainingSession
@@ -67,6 +68,9 @@ def start_recipe_session(
 
     Only a preconditioned optimizer reads `metric`. None stands for the Euclidean one.
     """
+    if recipe.epsilon is not None and compute_losses is None:
+        metric = metric or create_euclidean_metric(parent.manifest)
+        return start_private_session(runner, recipe, parent, dataset, indices, metric)
     task, whitening, rate_share = runner.task, InputWhitening(), 1.0
     compute_losses = compute_losses or create_recipe_loss(task, recipe, dataset, indices)
     if recipe.optimizer == "muon":
