@@ -13,7 +13,7 @@ from mirelay.contributor import effects
 from mirelay.contributor.effects import Effect
 from mirelay.contributor.running_effects import RunningEffects
 from mirelay.contributor.turn_machine import Phase, StopMode, TurnMachine
-from mirelay.protocol.api import Presence, PresenceReply, QueueState, SlotState
+from mirelay.protocol.api import DRAW_SIZE, Presence, PresenceReply, QueueState, SlotState
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import CLIENT_VERSION
 from mirelay.protocol.records import Outcome, Turn, TurnState
@@ -40,6 +40,7 @@ class ContributorCore:
         self.reply: PresenceReply | None = None
         self.turn_machine: TurnMachine | None = None
         self.is_available = True
+        self.has_frozen_layers = False  # It then prepares before its call, to compute them.
         self.stop_mode: StopMode | None = None
         self._running = RunningEffects()
         self._reply_ms = 0.0
@@ -54,6 +55,7 @@ class ContributorCore:
         self._held_hash: str | None = None
         self._is_usage_current = False
         self._is_prepared = False
+        self._is_cache_filled = False
         self._has_been_ready = False
         self._unreported_ids: list[int] = []  # Of turns that have their verdict.
         self._known_turn_ids: set[int] | None = None  # None if any may be another process's.
@@ -91,6 +93,16 @@ class ContributorCore:
     @property
     def _is_called(self) -> bool:
         return self.reply is not None and self.reply.state is QueueState.CALLED
+
+    @property
+    def _should_fill_cache(self) -> bool:
+        """Whether it can be called. An earlier start would keep torch in memory for days."""
+        reply = self.reply
+        if reply is None or not self.has_frozen_layers or self._is_account_in_use:
+            return False
+        is_senior = reply.position is not None and reply.position < DRAW_SIZE
+        is_near = self._is_called or (reply.state is QueueState.WAITING and is_senior)
+        return is_near and self.accepts_calls
 
     def estimate_time_ms(self, now_ms: float) -> float:
         """Estimate ledger time. It is too high during an outage, when ledger time stands still."""
@@ -151,7 +163,9 @@ class ContributorCore:
                 if result:
                     self._restart_poll(now_ms)
             case effects.PrepareTraining():
-                self._is_prepared = True
+                self._is_prepared, self._is_cache_filled = True, False
+            case effects.FillCache():
+                self._is_cache_filled = not result
             case effects.ObtainVersion():
                 self._held_version, self._held_hash = effect.version, result
                 machine = self.turn_machine
@@ -201,6 +215,9 @@ class ContributorCore:
         previous, turn = self.turn, reply.turn
         if self._is_called and reply.state is QueueState.WAITING:
             self._is_prepared = False  # The next call measures the link again.
+        was_waiting = self.reply is not None and self.reply.state is QueueState.WAITING
+        if self.has_frozen_layers and was_waiting and reply.state is QueueState.CALLED:
+            self._is_prepared = False  # The data may have changed since an early preparation.
         if self.reply and self.reply.terms_revision != reply.terms_revision and turn is None:
             self._running.cancel_effects(effects.PrepareTraining)
             self._is_prepared = False  # The device may not meet the new terms.
@@ -262,7 +279,9 @@ class ContributorCore:
         if (machine := self.turn_machine) is not None:
             is_permitted = machine.can_replace_version(self._held_version)
         else:
-            is_permitted = self._is_called and self.is_available
+            is_permitted = (self._is_called and self.is_available) or (
+                self._should_fill_cache and self._held_version is None
+            )
         # The practice steps of the preparation leave no memory for the head.
         if is_permitted and self._is_prepared and self._held_version != reply.head_version:
             self._running.start_effect(effects.ObtainVersion(reply.head_version))
@@ -278,8 +297,13 @@ class ContributorCore:
         elif not self._is_prepared and (
             (self._is_called and not self._is_account_in_use)
             or (machine is not None and machine.phase is Phase.TRAINING)
+            or self._should_fill_cache
         ):
             start_effect(effects.PrepareTraining())
+        elif self._should_fill_cache and not (
+            self._is_cache_filled or self._running.has_effect(effects.ObtainVersion)
+        ):
+            start_effect(effects.FillCache())
         for turn_id, release_ms in self._release_times_ms.items():
             if reply.time_ms >= release_ms:
                 start_effect(effects.ReportSettlement(turn_id))

@@ -39,6 +39,10 @@ class ObtainVersion(Effect):
     version: int
 
 
+class FillCache(Effect):
+    """Compute the frozen layers for a batch of the next turn. Result: whether more remain."""
+
+
 class ReportVerdict(Effect):
     """Free the turn's session and files, and show its receipt. Result: the `Turn`."""
 

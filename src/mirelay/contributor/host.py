@@ -11,6 +11,7 @@ from collections.abc import Awaitable, Callable
 from typing import Any
 
 from mirelay.client.errors import NetworkUnavailableError
+from mirelay.client.frozen_blobs import fetch_frozen_blobs
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.transfers import upload_segment
 from mirelay.contributor import effects
@@ -88,6 +89,7 @@ class Contributor(Worker):
         await self.check_options()
         self._max_deposit = await agree_to_deposit(self.client, self.key, max_deposit)
         self.core.remaining_turn_count, self.core.max_deposit = turn_count, self._max_deposit
+        self.core.has_frozen_layers = bool((await self.client.get_genesis()).frozen_blobs)
         await self._fetch_unseen_turn_ids()
         try:
             await self._runner.run_until(lambda: self.core.remaining_turn_count == 0)
@@ -221,6 +223,9 @@ class Contributor(Worker):
             effects.RequestTicket: self._request_ticket,
             effects.PrepareTraining: self._prepare_training,
             effects.ObtainVersion: lambda: self._replace_head(effect.version),
+            effects.FillCache: lambda: self.cache_next_batch(
+                self.follower.head.weights, self.practice_budget.max_step_count
+            ),
             effects.ReportVerdict: lambda: self._report_verdict(effect.turn_id),
             effects.ReportSettlement: lambda: self._report_settlement(effect.turn_id),
             effects.LoadResult: lambda: self._load_result(effect.turn),
@@ -273,6 +278,9 @@ class Contributor(Worker):
             return False
         if self.has_trainer:  # Exhausted data then ends the run before a wait in the queue.
             await self.load_trainer()
+        elif self.core.has_frozen_layers:  # Their download can outlast a call.
+            await require_resources(self.client, self.device.directory)
+            await fetch_frozen_blobs(self.client, self.device.directory.weights_directory)
         return await join_queue(self.client, self.key, self._max_deposit)
 
     async def _prepare_training(self) -> None:
@@ -283,6 +291,8 @@ class Contributor(Worker):
         if self.core.turn is None:  # An assigned turn may still succeed.
             await require_resources(self.client, self.device.directory)
         await self.load_trainer()
+        if self.core.has_frozen_layers:
+            await self._cache_required_examples()
         terms, budget = await self.fetch_terms(), self.practice_budget
         # The machine may have been busy during the measurement.
         is_slow = budget.step_ms + budget.encode_ms > terms.parameters.slot_ms
@@ -292,6 +302,14 @@ class Contributor(Worker):
             byte_count = self.practice_budget.byte_count // 2
             await measure_uplink(self.client, self.client.leader_id or 0, byte_count)
         await self._wait_until_turn_fits()
+
+    async def _cache_required_examples(self) -> None:
+        """A repeated practice reads cached examples, so the steps that it predicts must too."""
+        version = (await self.client.get_head()).version
+        weights = await self.follower.synchronizer.get_weights(version)
+        step_count = self.practice_budget.required_step_count
+        while self.core.turn is None and await self.cache_next_batch(weights, step_count):
+            pass
 
     async def _wait_until_turn_fits(self) -> None:
         """The first repetition is immediate, because the first measurement includes imports."""
@@ -356,6 +374,7 @@ class Contributor(Worker):
     async def _report_verdict(self, turn_id: int) -> Turn:
         if self.has_trainer:
             await self.run_computation(self.trainer.discard_turn)
+            await self.clear_cache()
         self.device.directory.submission_path.unlink(missing_ok=True)
         self.upload_progress = None
         # The ledger gives a voided turn its next ticket, so `_request_ticket` does not find it.

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import functools
 import logging
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -33,7 +34,9 @@ from mirelay.tasks.pinning import find_trusted_task_file
 from mirelay.tasks.task import TaskError
 
 if TYPE_CHECKING:
+    from mirelay.contributor.cache_filling import CacheFiller
     from mirelay.contributor.trainer import Trainer
+    from mirelay.weights.model_weights import Weights
 
 
 _logger = logging.getLogger(__name__)
@@ -108,10 +111,30 @@ class Worker:
         if self._is_reload_unfinished or not is_current:
             _logger.warning("Loading %s again, because it has changed.", self.options.data_path)
             self._is_reload_unfinished = True
+            await self.clear_cache()  # Its examples may have been deleted.
             await self.run_computation(lambda: trainer.load_dataset(stamps))
             await self._store_aliased_ids()
             await self._select_examples()
             self._is_reload_unfinished = False
+
+    @functools.cached_property
+    def _cache_filler(self) -> CacheFiller:
+        from mirelay.contributor.cache_filling import CacheFiller
+
+        return CacheFiller(self.trainer.runner)
+
+    async def cache_next_batch(self, weights: Weights, step_count: int) -> bool:
+        """Return whether more examples of the next turn's first `step_count` steps remain."""
+        async with self._dataset_lock:
+            trainer = self.trainer
+            indices = trainer.indices[: step_count * trainer.recipe.batch_size]
+            return not self._is_reload_unfinished and await self.run_computation(
+                lambda: self._cache_filler.cache_next_batch(weights, trainer.dataset, indices)
+            )
+
+    async def clear_cache(self) -> None:
+        if (await self.client.get_genesis()).frozen_blobs:
+            await self.run_computation(self._cache_filler.clear_cache)
 
     async def _store_aliased_ids(self) -> None:
         """An alias can change with a library's version, so the example's own id is stored too."""
@@ -128,7 +151,7 @@ class Worker:
         self.practice_budget, self.practice_terms = await self._run_practice(terms), terms
 
     async def _run_practice(self, terms: TurnTerms) -> TurnBudget:
-        if not self._has_placeholder_weights:
+        if not (self._has_placeholder_weights or (await self.client.get_genesis()).frozen_blobs):
             try:
                 return await self.run_computation(lambda: self.trainer.warm_up(terms))
             except MemoryError:

@@ -101,7 +101,7 @@ function describeOrigin({ parent_version }, revert) {
 
 export function createVersionPage({ record, turn, revert, undone_by }, overview) {
   const { version, weights_hash } = record;
-  const href = `v1/versions/${version}/weights/${weights_hash}`;
+  const href = `v1/versions/${version}/weights`;
   const summary = [
     ...createUndoneNotice(undone_by),
     createElement("p", {}, ...describeOrigin(record, revert)),

@@ -1,18 +1,23 @@
 """Runs several sequences as one row, without padding and with their common start only once."""
 
+import functools
+import itertools
 from collections.abc import Iterator, Sequence
 from typing import Any
 
+import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.nn import functional
 
 from mirelay.tasks.pretrained.extras import import_extra
+from mirelay.tasks.sequences.cross_entropy import pad_row
 
 _ATTENTION_NAME = "mirelay_packed"
 # In these, tokens interact only through plain causal attention.
 _PACKABLE_MODEL_TYPES = ("gpt2", "gpt_neox", "llama", "mistral", "olmo2", "qwen2", "qwen3")
 _MAX_PACKED_TOKEN_COUNT = 1024  # It bounds the memory of the logits.
+_LENGTH_MULTIPLE = 32
 
 
 class PackedRow:
@@ -21,12 +26,12 @@ class PackedRow:
         self._shared_count = int((starts == starts[0]).all(dim=0).cumprod(dim=0)[:-1].sum())
         self._skipped_counts = [0] + [self._shared_count] * (len(sequences) - 1)
         self._lengths = list(map(len, self._trim_sequences(sequences)))
-        self.tokens = self.join_sequences(sequences)
-        self.offsets = self.split_row(torch.ones_like(self.tokens).cumsum(dim=1) - 1)
+        self._tokens = self.join_sequences(sequences)
+        self.offsets = self.split_row(torch.ones_like(self._tokens).cumsum(dim=1) - 1)
         """In the row, of each sequence's tokens."""
 
     def run_model(self, model: nn.Module) -> Tensor:
-        arguments: dict[str, Any] = {"input_ids": self.tokens, "use_cache": False}
+        arguments: dict[str, Any] = {"input_ids": self._tokens, "use_cache": False}
         if _is_packing_enabled(model):
             positions = [torch.arange(len(item), device=item.device) for item in self.offsets]
             arguments |= {"position_ids": self.join_sequences(positions), "packed_row": self}
@@ -34,30 +39,40 @@ class PackedRow:
         return logits.squeeze(0)
 
     def join_sequences(self, sequences: Sequence[Tensor]) -> Tensor:
-        return torch.cat(self._trim_sequences(sequences))[None]
+        padding_shape = -sum(self._lengths) % _LENGTH_MULTIPLE, *sequences[0].shape[1:]
+        padding = sequences[0].new_zeros(padding_shape)
+        return torch.cat([*self._trim_sequences(sequences), padding])[None]
 
     def split_row(self, row: Tensor) -> list[Tensor]:
-        first, *others = torch.split(row.squeeze(0), self._lengths)
+        first, *others = torch.split(row[0, : sum(self._lengths)], self._lengths)
         shared = first[: self._shared_count]
         return [first, *(torch.cat([shared, item]) for item in others)]
 
     def apply_attention(self, query: Tensor, key: Tensor, value: Tensor, scale: float) -> Tensor:
-        """The arguments and the result have the shape (1, tokens, heads, width)."""
-        if (group_size := query.shape[2] // key.shape[2]) > 1:
-            key, value = (
-                item[:, :, :, None].expand(-1, -1, -1, group_size, -1).flatten(2, 3)
-                for item in (key, value)
+        """The arguments and the result have the shape (tokens, heads, width)."""
+        batches, output_indices = self._attention_indices
+        group_size, outputs = query.shape[1] // key.shape[1], []
+        for offsets in batches:
+            queries, keys, values = (
+                torch.unflatten(
+                    item.index_select(0, offsets.flatten()), 0, offsets.shape
+                ).transpose(1, 2)
+                for item in (query, key, value)
             )
-        queries, outputs = torch.split(query.squeeze(0), self._lengths), []
-        for items in zip(queries, self.split_row(key), self.split_row(value), strict=True):
-            query, key, value = (item.transpose(0, 1)[None] for item in items)
-            query_count, key_count = query.shape[2], key.shape[2]
-            mask = torch.ones(query_count, key_count, dtype=torch.bool, device=query.device)
+            keys, values = (item.repeat_interleave(group_size, dim=1) for item in (keys, values))
             output = functional.scaled_dot_product_attention(
-                query, key, value, mask.tril(key_count - query_count), scale=scale
+                queries, keys, values, is_causal=True, scale=scale
             )
-            outputs.append(output.transpose(1, 2))
-        return torch.cat(outputs, dim=1)
+            outputs.append(output.transpose(1, 2).flatten(0, 1))
+        return torch.cat(outputs).index_select(0, output_indices)
+
+    @functools.cached_property
+    def _attention_indices(self) -> tuple[list[Tensor], Tensor]:
+        """The offsets in batches of similar lengths, and each token's first index in them."""
+        padded = sorted((pad_row(item, _LENGTH_MULTIPLE) for item in self.offsets), key=len)
+        batches = [torch.stack(list(group)) for _, group in itertools.groupby(padded, len)]
+        _, indices = np.unique(torch.cat(padded).cpu().numpy(), return_index=True)
+        return batches, pad_row(self._tokens.new_tensor(indices), _LENGTH_MULTIPLE)
 
     def _trim_sequences(self, sequences: Sequence[Tensor]) -> list[Tensor]:
         return [item[count:] for item, count in zip(sequences, self._skipped_counts, strict=True)]
@@ -87,5 +102,5 @@ def _is_packing_enabled(model: Any) -> bool:
 def _apply_attention(
     module: nn.Module, *tensors: Tensor, packed_row: PackedRow, scaling: float, **_: object
 ) -> tuple[Tensor, None]:
-    query, key, value = (item.transpose(1, 2) for item in tensors[:3])
-    return packed_row.apply_attention(query, key, value, scaling), None
+    query, key, value = (item.squeeze(0).transpose(0, 1) for item in tensors[:3])
+    return packed_row.apply_attention(query, key, value, scaling)[None], None

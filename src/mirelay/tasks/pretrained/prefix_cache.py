@@ -6,8 +6,7 @@ import shutil
 import sqlite3
 import tempfile
 import threading
-import weakref
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -15,8 +14,8 @@ import torch
 from blake3 import blake3
 from torch import Tensor, nn
 
+from mirelay.tasks.frozen_parameters import get_frozen_hash
 from mirelay.tasks.pretrained.frozen_layers import compute_output, find_prefix, skip_modules
-from mirelay.weights.model_weights import Array, get_little_endian_bytes
 
 _MAX_BYTES = 8 << 30
 _MAX_DISK_SHARE = 0.25  # Of the free space.
@@ -31,7 +30,7 @@ class PrefixCache:
     def __init__(self) -> None:
         free_bytes = shutil.disk_usage(tempfile.gettempdir()).free
         self.max_bytes = min(_MAX_BYTES, int(_MAX_DISK_SHARE * free_bytes))
-        self.byte_count = 0
+        self.byte_count, self.is_full = 0, False
         self.shared_path: Path | None = None
         """Set before the first use, it lets offline runs on public data share their entries.
 
@@ -39,27 +38,23 @@ class PrefixCache:
         """
         self._lock = threading.Lock()
         self._connections: dict[int, sqlite3.Connection] = {}  # A forked process needs its own.
-        self._frozen_hashes = weakref.WeakKeyDictionary[nn.Module, bytes]()
-        self._prefix_names: dict[bytes, list[str]] = {}
-        self._last_hashed: tuple[list[weakref.ref[Array]], bytes] = [], b""
+        self._prefix_names: dict[str | None, list[str]] = {None: []}  # By the frozen hash.
 
     def attach_model(self, model: nn.Module, run_probe: Callable[[nn.Module], object]) -> None:
         """Enable the cache within `bind_weights`. `run_probe` calls the model on any one input."""
 
-        def record_frozen_tensors(model: nn.Module, frozen: Mapping[str, Array]) -> None:
-            digest = self._hash_frozen_tensors(frozen)
-            if frozen and digest not in self._prefix_names:
+        def record_prefix(model: nn.Module, *_: object) -> None:
+            if (frozen_hash := get_frozen_hash(model)) not in self._prefix_names:
                 with torch.device(next(model.eval().parameters()).device):
-                    self._prefix_names[digest] = find_prefix(model, lambda: run_probe(model))
-            self._frozen_hashes[model] = digest
+                    self._prefix_names[frozen_hash] = find_prefix(model, lambda: run_probe(model))
 
-        vars(model)["on_frozen_tensors"] = record_frozen_tensors
+        vars(model)["on_frozen_tensors"] = record_prefix
 
     def clear_entries(self) -> None:
         with self._lock:
             if connection := self._connections.pop(os.getpid(), None):
                 connection.close()
-            self.byte_count = 0
+            self.byte_count, self.is_full = 0, False
 
     def run_model(
         self,
@@ -75,7 +70,7 @@ class PrefixCache:
         output for some rows to one tensor per row, and `join_outputs` converts those of all back.
         """
         all_rows = list(range(len(inputs)))
-        if not (names := self._prefix_names.get(self._frozen_hashes.get(model, b""))):
+        if not (names := self._prefix_names.get(get_frozen_hash(model))):
             return run_rows(all_rows)
         modules = list(map(model.get_submodule, names))
 
@@ -97,9 +92,9 @@ class PrefixCache:
 
         Autocast rounds new outputs too, so that no result depends on the content of the cache.
         """
-        device, frozen_hash = inputs[0].device, self._frozen_hashes.get(model)
+        device, frozen_hash = inputs[0].device, get_frozen_hash(model)
         dtype = torch.bfloat16 if torch.is_autocast_enabled(device.type) else torch.float32
-        hasher = blake3(repr((frozen_hash, module_name, dtype)).encode())
+        hasher = blake3(repr((frozen_hash, module_name, device.type, dtype)).encode())
         for buffer in model.buffers():  # A delta can change them.
             hasher.update(_get_bytes(buffer))
         keys = [_hash_tensor(item, hasher.digest()) for item in inputs]
@@ -122,7 +117,8 @@ class PrefixCache:
     def _add_entry(self, key: bytes, output: Tensor) -> None:
         values = key, json.dumps(output.shape), _get_bytes(output)
         with self._lock, suppress(sqlite3.OperationalError):  # A full disk costs only time.
-            if self.byte_count + output.nbytes <= self.max_bytes:
+            self.is_full = self.byte_count + output.nbytes > self.max_bytes
+            if not self.is_full:
                 self._get_connection().execute("REPLACE INTO entries VALUES (?, ?, ?)", values)
                 self.byte_count += output.nbytes
 
@@ -138,17 +134,6 @@ class PrefixCache:
             )
             self._connections[os.getpid()] = connection
         return self._connections[os.getpid()]
-
-    def _hash_frozen_tensors(self, frozen: Mapping[str, Array]) -> bytes:
-        """A version shares these arrays with its parent, so they are rarely hashed."""
-        references, digest = self._last_hashed
-        if [id(reference()) for reference in references] != list(map(id, frozen.values())):
-            hasher = blake3()
-            for array in frozen.values():
-                hasher.update(get_little_endian_bytes(array))
-            digest = hasher.digest()
-            self._last_hashed = list(map(weakref.ref, frozen.values())), digest
-        return digest
 
 
 def _hash_tensor(tensor: Tensor, key: bytes) -> bytes:

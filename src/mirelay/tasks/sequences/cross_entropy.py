@@ -9,13 +9,20 @@ from torch.nn import functional
 _BLOCK_SIZE = 1 << 17
 
 
+def pad_row(row: Tensor, multiple: int = 16) -> Tensor:
+    """Append zeros, as each new shape costs memory (journal/bug-F1170-shapes-grow-memory.md)."""
+    return functional.pad(row, (0, -row.shape[-1] % multiple))
+
+
 def compute_cross_entropy(target_logits: Tensor, tokens: Tensor, is_target: Tensor) -> Tensor:
-    targets = tokens[is_target].long()
+    """`target_logits` has a row for each target, and may end with further rows."""
+    count = int(is_target.sum())
+    targets = functional.pad(tokens[is_target].long(), (0, len(target_logits) - count))
     if not target_logits.is_cpu:
-        return functional.cross_entropy(target_logits.float(), targets, reduction="none")
+        return functional.cross_entropy(target_logits.float(), targets, reduction="none")[:count]
     with torch._C.DisableTorchFunction():  # A backend's modes would intercept each block's calls.
         losses: Tensor = _CrossEntropy.apply(target_logits, targets[:, None])  # type: ignore[no-untyped-call]
-    return losses
+    return losses[:count]
 
 
 class _CrossEntropy(torch.autograd.Function):

@@ -37,4 +37,4 @@ class SpeechOptions(SequenceOptions, frozen=True, kw_only=True):
     prompt_token_ids: tuple[int, ...] = ()
     end_token_id: int = 0
     max_length: int = 0
-    max_seconds: int = 30
+    max_seconds: Annotated[int, Meta(ge=1, le=30)] = 30
