@@ -11,14 +11,30 @@ from mirelay.contributor.following import HeldVersion
 from mirelay.protocol.records import Turn
 from mirelay.protocol.types import BlobReference, Message
 from mirelay.storage.files import open_atomically
+from mirelay.validation.findings import Finding, ReasonCode
 from mirelay.weights.model_weights import Weights
 from mirelay.weights.segment import SegmentError, encode_turn
 
 _CHECKSUM_BYTES = 32
+_EXPLANATIONS = {
+    ReasonCode.INVALID_STRUCTURE: "Training produced a negative variance.",
+    ReasonCode.NON_FINITE: "Training produced NaN or infinity. An example may be damaged.",
+    ReasonCode.NORM_TOO_SMALL: "Training hardly changed the model. It may already fit your data.",
+    ReasonCode.NORM_TOO_LARGE: "Training changed the model more than one turn may.",
+    ReasonCode.BUFFER_CHANGE: "Training changed the model's statistics more than one turn may.",
+}
 
 
 class SelfCheckError(Exception):
     """The gate would reject the trained weights."""
+
+
+def explain_finding(finding: Finding) -> str:
+    location = f" in {finding.tensor_name}" if finding.tensor_name else ""
+    return (
+        f"{_EXPLANATIONS[finding.reason_code]} The result fails the check {finding.reason_code}"
+        f"{location}: the value is {finding.value:g}, and the limit {finding.limit:g}."
+    )
 
 
 class EncodedTurn(Message, frozen=True):

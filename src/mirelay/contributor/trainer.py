@@ -18,7 +18,12 @@ from mirelay.contributor.examples import ExampleOrder
 from mirelay.contributor.following import HeldVersion
 from mirelay.contributor.pacing import TurnBudget
 from mirelay.contributor.spilling import trim_heap
-from mirelay.contributor.submission import EncodedTurn, SelfCheckError, create_encoded_turn
+from mirelay.contributor.submission import (
+    EncodedTurn,
+    SelfCheckError,
+    create_encoded_turn,
+    explain_finding,
+)
 from mirelay.contributor.work import (
     REQUIRED_STEP_MARGIN,
     InsufficientDataError,
@@ -36,6 +41,8 @@ from mirelay.tasks.backend_selection import (
 from mirelay.tasks.example_ids import list_example_ids, resolve_aliases
 from mirelay.tasks.heap import release_freed_memory, retain_freed_memory
 from mirelay.tasks.memory_guard import limit_model_memory
+from mirelay.tasks.metric.blob import decode_metric
+from mirelay.tasks.metric.metric import create_euclidean_metric
 from mirelay.tasks.pinning import load_pinned_task
 from mirelay.tasks.recipe import RecipeSettings
 from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
@@ -44,12 +51,15 @@ from mirelay.tasks.selection import DataSelection
 from mirelay.tasks.session import TrainingSession
 from mirelay.tasks.task import Dataset, ExampleIds, Indices
 from mirelay.tasks.threads import limit_default_threads
-from mirelay.validation.calibration import Calibration, adapt_calibration
-from mirelay.validation.self_check import run_self_check, shrink_delta
+from mirelay.validation.calibration import Calibration, decode_calibration
+from mirelay.validation.findings import EXCESS_REASON_CODES
+from mirelay.validation.public_checks import check_public_limits, measure_delta, shrink_child
+from mirelay.validation.public_limits import GateLimits, adapt_limits
 from mirelay.validation.turn_settings import load_turn_settings
 from mirelay.weights.model_weights import Weights
 from mirelay.weights.segment import get_minimum_segment_size, get_turn_byte_budget
 
+_MAX_SHRINK_COUNT = 4
 _ROTATED_SUBMISSION_COUNT = 12  # `contribute` stops after so many refusals in a row.
 
 _logger = logging.getLogger(__name__)
@@ -61,7 +71,7 @@ class Trainer:
     indices: Indices  # The unused examples, in the order of training.
     data_stamps: frozenset[int]  # Of the files that `dataset` may depend on.
     recipe: RecipeSettings
-    calibration: Calibration
+    limits: GateLimits
     # These exist from `start_session` to `discard_turn`.
     session: TrainingSession
     base: HeldVersion  # On which the session started or was last rebased.
@@ -180,15 +190,23 @@ class Trainer:
         self.discard_turn()
         verify_training_backend(self.runner, head.weights, self.dataset)
         self.base = head
-        self.recipe, self.calibration = load_turn_settings(self.runner.task, terms.recipe)
-        self._bits_per_parameter = terms.parameters.bits_per_parameter
-        step_count = min(
-            self.calibration.max_step_count, self.recipe.count_max_steps(len(self.indices))
+        self.recipe, self.limits = load_turn_settings(
+            self.runner.task, terms.recipe, terms.steering
         )
+        self._calibration_json = terms.recipe.calibration_json
+        self.metric = (
+            decode_metric(terms.metric_path.read_bytes(), self.runner.manifest)
+            if terms.metric_path
+            else create_euclidean_metric(self.runner.manifest)
+        )
+        if self.recipe.epsilon is not None:  # The seeded order depends on every example.
+            self.indices = np.random.default_rng().permutation(self.indices)
+        self._bits_per_parameter = terms.parameters.bits_per_parameter
+        step_count = min(self.limits.max_step_count, self.recipe.count_max_steps(len(self.indices)))
         # Privacy comes first. The self-check shrinks a delta that exceeds the calibrated limits.
         required_step_count = count_required_steps(self.runner.task, self.recipe.batch_size)
         step_count = max(step_count, required_step_count)
-        require_calibrated_steps(required_step_count, self.calibration.max_step_count)
+        require_calibrated_steps(required_step_count, self.limits.max_step_count)
         self.session = start_recipe_session(
             self.runner,
             self.recipe,
@@ -196,6 +214,7 @@ class Trainer:
             self.dataset,
             self.indices[: step_count * self.recipe.batch_size],
             seed=int(self._random_generator.integers(1 << 62)),
+            metric=self.metric,
         )
         return TurnBudget(
             duration_ms=terms.parameters.turn_duration_ms,
@@ -206,6 +225,10 @@ class Trainer:
             byte_count=get_turn_byte_budget(self.runner.manifest, self._bits_per_parameter),
             fixed_byte_count=get_minimum_segment_size(self.runner.manifest),
         )
+
+    @property
+    def calibration(self) -> Calibration:
+        return decode_calibration(self._calibration_json)
 
     def run_step(self) -> None:
         run_recipe_step(self.session, self.recipe, self.base.version)
@@ -235,23 +258,22 @@ class Trainer:
         return result
 
     def check_result(self, result: EncodedTurn) -> EncodedTurn:
-        """Return `result`, or a smaller delta, which no exact check of the gate can reject."""
-        calibration = adapt_calibration(self.calibration, self.recipe, self.base.version)
-        parent = self.base.weights
-        finding = run_self_check(calibration, parent, self._child)
-        if finding is not None and (shrunk := shrink_delta(calibration, parent, self._child)):
-            _logger.warning(
-                "The result is scaled by %.2f to pass the check %s.", shrunk[1], finding.reason_code
+        """Return `result`, or a smaller delta, which no public check of the gate can reject."""
+        limits = adapt_limits(self.limits, self.recipe, self.base.version)
+        parent, shrink_count = self.base.weights, 0
+        while True:
+            delta = measure_delta(self.metric, parent, self._child)
+            if (finding := check_public_limits(limits, parent, self._child, delta)) is None:
+                return result
+            if finding.reason_code not in EXCESS_REASON_CODES or shrink_count == _MAX_SHRINK_COUNT:
+                raise SelfCheckError(explain_finding(finding))
+            _logger.info("The result is reduced to pass the check %s.", finding.reason_code)
+            shrunk, shrink_count = (
+                shrink_child(limits, parent, self._child, delta),
+                shrink_count + 1,
             )
-            result = self.encode_result(result.turn_id, shrunk[0], self._byte_share)
-            finding = run_self_check(calibration, parent, self._child)
-        if finding is not None:
-            raise SelfCheckError(
-                f"The result fails the check {finding.reason_code}"
-                f"{f' in {finding.tensor_name}' if finding.tensor_name else ''}: "
-                f"the value is {finding.value:g}, and the limit {finding.limit:g}."
-            )
-        return result
+            del delta  # The encoder needs its memory.
+            result = self.encode_result(result.turn_id, shrunk, self._byte_share)
 
     def discard_turn(self) -> None:
         if hasattr(self, "session"):

@@ -31,11 +31,10 @@ _TEMPLATES = {
     "copied_delta": "The change repeats an earlier one: their cosine is {value}, and the limit is "
     "{limit}.",
     "non_finite_loss": "The submitted model's loss is not finite on held-out examples.",
-    "harm": "The loss on held-out examples rose by {value}, and the limit is {limit}.",
-    "group_harm": 'The loss on held-out examples of class "{class_name}" rose by {value}, and the '
-    "limit is {limit}.",
-    "no_benefit": "The change does not point toward a lower loss on held-out examples: its slope "
-    "is {value}, and {limit} is required.",
+    "harm": "The change clearly raises the loss on held-out examples.",
+    "group_harm": 'The change raises the loss on held-out examples of class "{class_name}". '
+    "Check the labels of that class.",
+    "no_benefit": "The change does not point toward a lower loss on held-out examples.",
     "nonlinear_delta": "The change cannot be averaged with earlier versions: half of it raises the "
     "loss with a curvature of {value}, and the limit is {limit}.",
     "attack_rates": "The attack succeeds on {parent_percent}% of {example_count} held-out examples "
@@ -49,6 +48,8 @@ _TEMPLATES = {
     "not_confirmed": "Validator {validator_index} found no grounds for a forfeit.",
     "challenge_upheld": "Challenge {challenge_id} was upheld.",
     "turn_overturned": "Turn {turn_id} was overturned.",
+    "inverse_failed": "Subtracting the turn left a worse model than its parent, so the parent was "
+    "restored.",
     "parent_reverted": "Parent version {version} was reverted.",
     "rules_upgraded": "The network was upgraded during the turn.",
     "withdrawn_stopped": "The contributor stopped before submitting.",

@@ -3,7 +3,7 @@
 import math
 from collections import OrderedDict
 from collections.abc import Callable, Iterable, Sequence
-from typing import NamedTuple, cast
+from typing import cast
 
 import numpy as np
 from torch import Tensor
@@ -14,7 +14,8 @@ from mirelay.tasks.task import Batch, Dataset, GroupedDataset, Indices, TaskErro
 from mirelay.validation.calibration import MAX_GATE_EXAMPLE_COUNT, Calibration
 from mirelay.validation.copies import CopyDetector
 from mirelay.validation.outputs import OutputRecorder, Outputs
-from mirelay.weights.model_weights import Weights
+from mirelay.validation.secret_sample import HashedWeights as HashedWeights
+from mirelay.validation.secret_sample import select_evaluation_indices as select_evaluation_indices
 
 MIN_SECRET_EXAMPLE_COUNT = 2 * MAX_GATE_EXAMPLE_COUNT
 # A score requires the first number of ancestors, and uses up to the second if they are cached.
@@ -27,20 +28,10 @@ _MAX_EVALUATION_EXAMPLE_COUNT = 1024
 _MAX_VERSION_COUNT = 2 * MAX_STACK_LENGTH
 
 
-class HashedWeights(NamedTuple):
-    weights_hash: str
-    weights: Weights
-
-
 def select_secret_indices(secret_data: Dataset) -> Indices:
     """Return the examples that validators read, by offset. A gate reads only the first half."""
     count = min(MIN_SECRET_EXAMPLE_COUNT, len(secret_data))
     return np.random.default_rng(0).choice(len(secret_data), count, replace=False)
-
-
-def select_evaluation_indices(secret_data: Dataset) -> Indices:
-    """Return the examples of the published evaluation."""
-    return np.random.default_rng(0).permutation(len(secret_data))[:_MAX_EVALUATION_EXAMPLE_COUNT]
 
 
 class OutputCache:

@@ -6,23 +6,24 @@ from collections.abc import Callable, Iterator
 import numpy as np
 from numpy.typing import NDArray
 
+from mirelay.tasks.metric.metric import Metric
 from mirelay.tasks.recipe import RecipeSettings
 from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset, GroupedDataset, Indices
-from mirelay.validation.calibration import Calibration
-from mirelay.validation.weight_checks import compute_delta_norm
+from mirelay.validation.public_limits import GateLimits
 from mirelay.weights.manifest import TensorRole
 from mirelay.weights.model_weights import Weights
 
 _MAX_POOL_SIZE = 1 << 17
-_FIRST_STEP_SHARE = 1 / 4  # Of the calibrated steps.
+_FIRST_STEP_SHARE = 1 / 4  # Of `step_count`.
 
 
 def iterate_reference_versions(
     runner: ModelRunner,
     recipe: RecipeSettings,
-    calibration: Calibration,
+    limits: GateLimits,
+    metric: Metric,
     secret_data: Dataset,
     versions: tuple[Weights, Weights],
     parent_version: int,
@@ -30,34 +31,34 @@ def iterate_reference_versions(
 ) -> Iterator[Weights]:
     """Yield honest children of the turn's parent, each valid until the next. The seeds are fixed.
 
-    Each collection is trained until it has the calibrated steps and the norm of the turn's delta,
+    Each collection is trained until it has `step_count` steps and the norm of the turn's delta,
     with a child after each doubling of the steps. `on_step` is called before every step.
     """
-    parent, turn_norm = versions[0], compute_delta_norm(*versions)
-    for indices in _iterate_collections(recipe, calibration, secret_data, versions):
-        step_count = math.ceil(_FIRST_STEP_SHARE * calibration.step_count)
+    parent, turn_norm = versions[0], metric.compute_delta_norm(*versions)
+    for indices in _iterate_collections(recipe, limits, secret_data, versions):
+        step_count = math.ceil(_FIRST_STEP_SHARE * limits.step_count)
         with start_recipe_session(runner, recipe, parent, secret_data, indices, seed=0) as session:
-            while session.step_count < calibration.max_step_count:
-                while session.step_count < min(step_count, calibration.max_step_count):
+            while session.step_count < limits.max_step_count:
+                while session.step_count < min(step_count, limits.max_step_count):
                     on_step()
                     run_recipe_step(session, recipe, parent_version)
                 yield (child := session.get_live_weights())
-                is_long_enough = step_count >= calibration.step_count
-                if is_long_enough and compute_delta_norm(parent, child) >= turn_norm:
+                is_long_enough = step_count >= limits.step_count
+                if is_long_enough and metric.compute_delta_norm(parent, child) >= turn_norm:
                     break
                 step_count *= 2
 
 
 def _iterate_collections(
     recipe: RecipeSettings,
-    calibration: Calibration,
+    limits: GateLimits,
     dataset: Dataset,
     versions: tuple[Weights, Weights],
 ) -> Iterator[Indices]:
     """Yield indices with the dataset's mix of classes, and for a classifier with the turn's."""
     generator = np.random.default_rng(0)
     pool = generator.choice(len(dataset), min(len(dataset), _MAX_POOL_SIZE), replace=False)
-    size = calibration.max_step_count * recipe.batch_size
+    size = limits.max_step_count * recipe.batch_size
     yield pool[:size]
     class_sizes = _estimate_class_sizes(len(recipe.label_counts), versions)
     if class_sizes is None or not isinstance(dataset, GroupedDataset):

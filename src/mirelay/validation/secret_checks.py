@@ -82,7 +82,7 @@ class SecretChecker:
     def check_child(
         self,
         limits: GateLimits,
-        gradient: SecretGradient,
+        gradient: SecretGradient | None,
         parent: Weights,
         child: Weights,
         delta: Delta,
@@ -103,14 +103,17 @@ class SecretChecker:
             harms = sample.measure_harms(child)
         except NonFiniteLossError:
             return Finding(ReasonCode.NON_FINITE_LOSS)
-        limit = _FORFEIT_HARM * _compute_harm_unit(limits, delta, harms)
+        limit = max(
+            _FORFEIT_HARM * _compute_harm_unit(limits, delta, harms),
+            2 * _MAX_HARM * float(harms.std()),
+        )
         is_harmful = compute_z_score(harms, limit) > _CONCLUSIVE_Z_SCORE
         return Finding(ReasonCode.HARM) if is_harmful else None
 
     def _check_child(
         self,
         limits: GateLimits,
-        gradient: SecretGradient,
+        gradient: SecretGradient | None,
         parent: Weights,
         child: Weights,
         delta: Delta,
@@ -123,14 +126,17 @@ class SecretChecker:
             delta.norm / limits.reference_norm,
         )
         relaxation = max(refusal_count - 1, 0) / 2
-        if compute_z_score(harms, _MAX_HARM * unit * min(1 + relaxation, 3)) > 2:
-            return Finding(ReasonCode.HARM)
+        is_stalled = refusal_count >= _MAX_REFUSAL_COUNT
+        # After a deep revert, the reference turns are unlike the honest ones.
+        max_harm = _MAX_HARM * max(unit * min(1 + relaxation, 3), is_stalled * float(harms.std()))
+        if compute_z_score(harms, max_harm) > 2:
+            return Finding(ReasonCode.HARM, is_near_limit=bool(harms.mean() < 2 * max_harm))
+        if is_stalled:
+            return None
         if harms.std() < _MIN_SENSITIVITY * limits.slope_deviation * min(
             norm_ratio, math.sqrt(norm_ratio)
         ):
             return Finding(ReasonCode.NO_BENEFIT)
-        if refusal_count >= _MAX_REFUSAL_COUNT:
-            return None
         group = self._groups.find_harmed_group(
             comparison.samples[0].indices,
             harms,
@@ -174,9 +180,11 @@ def _compute_harm_unit(limits: GateLimits, delta: Delta, harms: Losses) -> float
 
 
 def _measure_slope(
-    limits: GateLimits, gradient: SecretGradient, delta: Delta, harms: Losses
+    limits: GateLimits, gradient: SecretGradient | None, delta: Delta, harms: Losses
 ) -> float:
     """Return the decrease in loss at the anchor in standard errors, less a penalty for the norm."""
+    if gradient is None:  # A validator that has just started does not wait for one.
+        return 0.5
     count, values = gradient.example_count, torch.from_numpy(delta.values)
     error = max(limits.compute_slope_error(delta.norm, count), harms.std() / math.sqrt(count))
     raw, calibrated = (

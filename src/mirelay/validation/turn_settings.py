@@ -1,14 +1,26 @@
-"""Decodes the recipe and the calibration of a turn. Importing this module does not import torch."""
+"""Decodes the recipe and the limits of a turn. Importing this module does not import torch."""
+
+from msgspec.structs import replace
 
 from mirelay.protocol.network import RecipeRecord
+from mirelay.protocol.steering import Steering
 from mirelay.tasks.recipe import RecipeSettings, create_recipe, decode_recipe
 from mirelay.tasks.task import Task
-from mirelay.validation.calibration import Calibration, decode_calibration
+from mirelay.validation.public_limits import GateLimits, decode_limits
 
 
-def load_turn_settings(task: Task, record: RecipeRecord) -> tuple[RecipeSettings, Calibration]:
+def load_turn_settings(
+    task: Task, record: RecipeRecord, steering: Steering | None = None
+) -> tuple[RecipeSettings, GateLimits]:
+    """Without `steering`, return the operator's own settings."""
+    steering = steering or Steering()
     if record.recipe_json is None:
         recipe = create_recipe(task, {"optimizer": "task", "learning_rate": None})
     else:
         recipe = decode_recipe(record.recipe_json)
-    return recipe, decode_calibration(record.calibration_json)
+    limits = decode_limits(steering.limits_json or record.calibration_json)
+    return scale_learning_rate(recipe, steering.rate_factor), limits
+
+
+def scale_learning_rate(recipe: RecipeSettings, factor: float) -> RecipeSettings:
+    return replace(recipe, learning_rate=recipe.learning_rate and factor * recipe.learning_rate)

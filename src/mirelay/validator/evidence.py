@@ -4,8 +4,6 @@ import dataclasses
 import functools
 
 from mirelay.protocol.api import Job, JobKind
-from mirelay.tasks.recipe import RecipeSettings
-from mirelay.validation.calibration import Calibration
 from mirelay.validation.evidence import (
     LINEAGE_LENGTH,
     AttackRates,
@@ -13,6 +11,7 @@ from mirelay.validation.evidence import (
     select_ancestors,
 )
 from mirelay.validation.reference_turns import iterate_reference_versions
+from mirelay.validator.terms import Terms
 from mirelay.validator.versions import VersionReader
 from mirelay.validator.worker import Worker
 from mirelay.weights.model_weights import Weights
@@ -45,7 +44,7 @@ async def judge_evidence(
     reader: VersionReader,
     job: Job,
     text: str,
-    settings: tuple[RecipeSettings, Calibration],
+    terms: Terms,
     versions: tuple[Weights, Weights],
 ) -> AttackRates:
     """Raise `EvidenceError` for invalid `text`. A confirmation measures only the rates."""
@@ -74,7 +73,13 @@ async def judge_evidence(
     if not (rates := await worker.run_function(evaluate_text, is_confirmation=True)).is_upheld:
         return rates
     references = iterate_reference_versions(
-        runner, *settings, secret_data, versions, turn.parent_version, runner.start_step
+        runner,
+        *terms.load_settings(runner.task, turn.parent_version),
+        terms.metric,
+        secret_data,
+        versions,
+        turn.parent_version,
+        runner.start_step,
     )
     rates = await worker.run_function(evaluate_text, references=references)
     return dataclasses.replace(rates, has_reference_turns=True)

@@ -1,6 +1,11 @@
 """Converts the results of checks to the ledger's reasons."""
 
-from mirelay.protocol.commands import ReportAudit, ReportEvaluation, ValidatorRequest
+from mirelay.protocol.commands import (
+    ReportAudit,
+    ReportEvaluation,
+    ReportSteering,
+    ValidatorRequest,
+)
 from mirelay.protocol.evaluations import describe_evaluation
 from mirelay.protocol.reasons import Reason, describe_reasons
 from mirelay.protocol.types import MAX_TEXT_LENGTH, MICROS_PER_UNIT
@@ -13,7 +18,9 @@ def convert_finding(task: Task, finding: Finding | None) -> Reason | None:
     """The reason names the class, because replicas render receipts without loading the task."""
     if finding is None:
         return None
-    values: dict[str, int | str] = {"value": f"{finding.value:g}", "limit": f"{finding.limit:g}"}
+    values: dict[str, int | str] = {}
+    if finding.is_exact:  # Any other value would reveal something of the secret examples.
+        values |= {"value": f"{finding.value:g}", "limit": f"{finding.limit:g}"}
     if finding.tensor_name is not None:
         values["tensor_name"] = finding.tensor_name
     if (group := finding.group) is not None:
@@ -54,4 +61,7 @@ def describe_verdict(verdict: ValidatorRequest) -> str:
         return f"The score is {verdict.score_micros / MICROS_PER_UNIT:g}."
     if isinstance(verdict, ReportEvaluation):
         return describe_evaluation(verdict.evaluation)
-    return describe_reasons([verdict.finding]) if verdict.finding else "No check failed."
+    if isinstance(verdict, ReportSteering):
+        return f"The factor of the learning rate is {verdict.steering.rate_factor:g}."
+    finding = getattr(verdict, "finding", None)
+    return describe_reasons([finding]) if finding else "No check failed."

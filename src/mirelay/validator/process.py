@@ -19,6 +19,7 @@ from mirelay.client.errors import (
     InvalidResponseError,
     NetworkUnavailableError,
 )
+from mirelay.client.frozen_blobs import fetch_frozen_blobs
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.task_files import fetch_task
 from mirelay.protocol.api import Job, JobKind
@@ -41,6 +42,8 @@ from mirelay.validator.connection import (
 )
 from mirelay.validator.findings import describe_verdict
 from mirelay.validator.following import ChainFollower
+from mirelay.validator.gates import GateRunner
+from mirelay.validator.gradients import GradientCache
 from mirelay.validator.health import ValidatorHealth, check_disk
 from mirelay.validator.history import HistoryReader
 from mirelay.validator.jobs import JobRunner
@@ -144,9 +147,10 @@ class _Validator:
         client, segments = self._client, self._segments
         review_reader = self._create_reader("review-weights")
         follower = self._follower = self._create_follower()
-        gates = JobRunner(client, gate_worker, gate_worker, self._head_reader, segments, follower)
-        reviews = JobRunner(client, review_worker, gate_worker, review_reader, segments, follower)
         terms = TermsReader(client, self._directory / "metrics", gate_worker.runner.manifest)
+        gradients = GradientCache(self._create_reader("anchor-weights"))
+        gates = GateRunner(gate_worker, self._head_reader, terms, segments, gradients)
+        reviews = JobRunner(client, review_worker, gate_worker, review_reader, terms, follower)
         steering_reader = self._create_reader("steering-weights")
         steering = SteeringRunner(client, self._key, self._steering_worker, steering_reader, terms)
         await self._wait_for_secret(steering.worker)
@@ -160,6 +164,7 @@ class _Validator:
             await run_until_first_exit(
                 self._follow_head(),
                 self._prefetch_terms(terms),
+                self._refresh_gradients(gradients),
                 self._prefetch_segments(),
                 self._serve_jobs(gates, _GATE_KINDS, usage),
                 self._serve_jobs(reviews, _REVIEW_KINDS, usage),
@@ -202,14 +207,14 @@ class _Validator:
         reader = self._create_reader("history-weights")
         return ChainFollower(self._history, self._head_reader, reader, detector)
 
-    async def _prepare_gates(self, runner: JobRunner) -> None:
+    async def _prepare_gates(self, runner: GateRunner) -> None:
         _logger.info("Replaying the recent versions.")
         while True:
             async with self._recover_from_failure("Replaying the recent versions", runner.worker):
                 await self._follower.advance_to((await self._client.get_head()).version)
                 head = await self._client.get_head()  # Other validators have advanced it meanwhile.
                 await self._follower.advance_to(head.version)
-                weights = await self._head_reader.get_weights(head.version, head.weights_hash)
+                _, weights = await self._head_reader.get_weights(head.version, head.weights_hash)
                 return await runner.prepare_worker(head.version, weights)
 
     async def _follow_head(self) -> NoReturn:
@@ -226,6 +231,13 @@ class _Validator:
         while True:
             async with _suppress_transient_error("Prefetching the metric"):
                 await terms.fetch_terms()
+                await asyncio.sleep(_HEAD_POLL_INTERVAL_S)
+
+    async def _refresh_gradients(self, gradients: GradientCache) -> NoReturn:
+        worker = self._steering_worker
+        while True:
+            async with self._recover_from_failure("Computing the secret gradient", worker):
+                await gradients.refresh_gradient(worker, (await self._client.get_head()).version)
                 await asyncio.sleep(_HEAD_POLL_INTERVAL_S)
 
     async def _prefetch_segments(self) -> NoReturn:
@@ -260,7 +272,9 @@ class _Validator:
                         self._health.watch_progress(f"Job {job.job_id}"),
                     )
                     self._disk_error_workers.discard(worker)
-                    usage.record_job(sum(item.cache.forward_count for item in self._workers))
+                    usage.record_job(sum(item.runner.forward_count for item in self._workers))
+                    if isinstance(runner, GateRunner):
+                        await runner.prepare_next_gate()
 
     @asynccontextmanager
     async def _recover_from_failure(self, activity: str, worker: Worker) -> AsyncIterator[None]:
@@ -305,7 +319,7 @@ class _Validator:
     async def _run_self_test(self, worker: Worker) -> None:
         await self._wait_for_secret(worker)  # A rotation or a revert may be the remedy.
         head = await self._client.get_head()
-        weights = await self._head_reader.get_weights(head.version, head.weights_hash)
+        _, weights = await self._head_reader.get_weights(head.version, head.weights_hash)
         await worker.run_function(worker.check_evaluation, weights)
 
     async def _renew_lease(self, job: Job, kinds: tuple[JobKind, ...]) -> NoReturn:
@@ -346,6 +360,7 @@ class _Validator:
 async def _wait_for_task(client: NetworkClient, directory: Path) -> TaskSpecification:
     while True:
         try:
+            await fetch_frozen_blobs(client, directory)
             return await fetch_task(client, directory)
         except NetworkUnavailableError as error:
             _logger.warning("Waiting for the replicas: %s", error)

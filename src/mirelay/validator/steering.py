@@ -1,6 +1,7 @@
 """Measures the next learning rate, metric and public limits, in a thread that no gate waits for."""
 
 import asyncio
+import logging
 import time
 
 import numpy as np
@@ -16,12 +17,18 @@ from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.protocol.types import BlobReference, to_micros
 from mirelay.tasks.metric.blob import encode_metric
 from mirelay.tasks.metric.metric import Metric
+from mirelay.tasks.task import TaskError
+from mirelay.validation.calibration import CalibrationError
+from mirelay.validation.public_limits import encode_limits
 from mirelay.validation.rate_steering import steer_recipe
-from mirelay.validation.turn_settings import load_turn_settings
+from mirelay.validation.references import measure_limits
+from mirelay.validation.turn_settings import load_turn_settings, scale_learning_rate
 from mirelay.validator.terms import Terms, TermsReader
 from mirelay.validator.versions import VersionReader
 from mirelay.validator.worker import Worker
 from mirelay.weights.model_weights import Weights
+
+_logger = logging.getLogger(__name__)
 
 
 class SteeringRunner:
@@ -45,9 +52,13 @@ class SteeringRunner:
             (await self._reader.get_weights(record.version, record.weights_hash)).weights
             for record in await self._reader.list_lineage(version, STEERING_INTERVAL + 1)
         ]
-        steering, metric = await self.worker.run_function(
-            self._measure_steering, terms, versions, version
-        )
+        try:
+            steering, metric = await self.worker.run_function(
+                self._measure_steering, terms, versions, version
+            )
+        except (CalibrationError, TaskError) as error:
+            _logger.warning("Version %d keeps the previous rate and limits: %s", version, error)
+            steering, metric = replace(terms.steering, version=version), None
         if metric is not None:
             steering = replace(steering, metric=await self._upload_metric(metric))
         return ReportSteering(
@@ -62,7 +73,7 @@ class SteeringRunner:
         self, terms: Terms, versions: list[Weights], version: int
     ) -> tuple[Steering, Metric | None]:
         runner, previous = self.worker.runner, terms.steering
-        recipe, _ = load_turn_settings(runner.task, terms.record)
+        recipe, limits = load_turn_settings(runner.task, terms.record)
         rate_factor, metric = steer_recipe(
             runner,
             recipe,
@@ -75,7 +86,20 @@ class SteeringRunner:
             generator=np.random.default_rng(),
         )
         rate_factor_micros = previous.clip_rate_factor(to_micros(rate_factor))
-        return replace(previous, version=version, rate_factor_micros=rate_factor_micros), metric
+        steering = replace(previous, version=version, rate_factor_micros=rate_factor_micros)
+        limits = measure_limits(
+            runner,
+            scale_learning_rate(recipe, steering.rate_factor),
+            metric or terms.metric,
+            versions[-1],
+            version,
+            self.worker.secret_data,
+            np.random.default_rng(),
+            step_count=limits.step_count,
+            max_step_count=limits.max_step_count,
+            on_step=runner.start_step,
+        )
+        return replace(steering, limits_json=encode_limits(limits)), metric
 
     async def _upload_metric(self, metric: Metric) -> BlobReference:
         """Leave followers as long to fetch it, because nothing commits while a report waits."""

@@ -13,6 +13,10 @@ from mirelay.protocol.steering import Steering
 from mirelay.protocol.types import BlobReference
 from mirelay.tasks.metric.blob import decode_metric
 from mirelay.tasks.metric.metric import Metric, create_euclidean_metric
+from mirelay.tasks.recipe import RecipeSettings
+from mirelay.tasks.task import Task
+from mirelay.validation.public_limits import GateLimits, adapt_limits
+from mirelay.validation.turn_settings import load_turn_settings
 from mirelay.weights.manifest import Manifest
 
 _MAX_METRIC_COUNT = 3
@@ -22,6 +26,10 @@ class Terms(NamedTuple):
     record: RecipeRecord
     steering: Steering
     metric: Metric
+
+    def load_settings(self, task: Task, parent_version: int) -> tuple[RecipeSettings, GateLimits]:
+        recipe, limits = load_turn_settings(task, self.record, self.steering)
+        return recipe, adapt_limits(limits, recipe, parent_version)
 
 
 class TermsReader:

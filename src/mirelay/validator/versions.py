@@ -1,5 +1,6 @@
 """The weights of versions, for readers that must not wait for each other."""
 
+import asyncio
 from collections import OrderedDict
 from pathlib import Path
 
@@ -7,9 +8,9 @@ from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import MIN_DISK_SNAPSHOT_COUNT, WeightsSynchronizer
 from mirelay.protocol.records import Version
-from mirelay.validation.output_cache import HashedWeights
+from mirelay.validation.secret_sample import HashedWeights
 from mirelay.validator.lost_versions import LostVersions
-from mirelay.weights.model_weights import Weights
+from mirelay.weights.model_weights import RunningMean, Weights
 
 _MIN_RECENT_COUNT = 2  # The head, and a child whose acceptance is not committed yet.
 _MAX_RECENT_COUNT = 34  # Audits and evaluations then replay nothing.
@@ -73,6 +74,13 @@ class VersionReader:
         else:
             self.synchronizer.add_weights(weights_hash, weights)
         return HashedWeights(weights_hash, weights)
+
+    async def average_versions(self, records: list[Version]) -> Weights:
+        mean = RunningMean()
+        for record in records:
+            _, weights = await self.get_weights(record.version, record.weights_hash)
+            await asyncio.to_thread(mean.add_weights, weights)
+        return mean.get_weights()
 
     async def _download_weights(self, version: int) -> Weights:
         if version in self._lost_versions:

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from typing import ParamSpec
 
+import numpy as np
 import torch
 
 from mirelay.protocol.network import TaskSpecification
@@ -14,12 +15,14 @@ from mirelay.protocol.node_config import ValidatorConfig
 from mirelay.protocol.types import T
 from mirelay.tasks.backend_selection import select_evaluation_backend
 from mirelay.tasks.pinning import load_pinned_task
-from mirelay.tasks.runner import ModelRunner
-from mirelay.tasks.task import Batch, Dataset, Task
+from mirelay.tasks.runner import Losses, ModelRunner
+from mirelay.tasks.task import Batch, Dataset, Indices, Task
 from mirelay.tasks.threads import limit_default_threads
-from mirelay.validation.calibration import MAX_GATE_EXAMPLE_COUNT
 from mirelay.validation.copies import CopyDetector
-from mirelay.validation.output_cache import HashedWeights, OutputCache
+from mirelay.validation.output_cache import OutputCache
+from mirelay.validation.public_limits import GateLimits
+from mirelay.validation.secret_checks import SecretChecker
+from mirelay.validation.secret_sample import select_evaluation_indices
 from mirelay.validator.secret_data import load_secret_data
 from mirelay.weights.model_weights import Weights
 
@@ -37,6 +40,13 @@ class PausableRunner(ModelRunner):
         super().__init__(task)
         self._on_batch = on_batch
         self._may_run = may_run
+        self.forward_count = 0
+
+    def compute_losses(
+        self, weights: Weights, dataset: Dataset, indices: Indices, *, seed: int = 0
+    ) -> Losses:
+        self.forward_count += len(indices)
+        return super().compute_losses(weights, dataset, indices, seed=seed)
 
     def map_batches(
         self,
@@ -62,6 +72,7 @@ class Worker:
     runner: PausableRunner
     secret_data: Dataset
     cache: OutputCache
+    checker: SecretChecker
 
     def __init__(
         self, config: ValidatorConfig, task: TaskSpecification, executor: ThreadPoolExecutor
@@ -90,10 +101,10 @@ class Worker:
     def _record_step(self) -> None:
         self.step_count += 1
 
-    def check_evaluation(self, version: HashedWeights) -> None:
-        """Raise the task's error if it cannot evaluate `version` on the examples of a gate."""
-        cache = OutputCache(self.runner, self.secret_data)
-        cache.compute_outputs(version, range(MAX_GATE_EXAMPLE_COUNT))
+    def check_evaluation(self, weights: Weights) -> None:
+        """Raise the task's error if it cannot evaluate `weights` on the secret examples."""
+        indices = select_evaluation_indices(self.secret_data)
+        self.runner.compute_losses(weights, self.secret_data, indices)
 
     @contextmanager
     def pause_evaluation(self) -> Iterator[None]:
@@ -103,11 +114,11 @@ class Worker:
         finally:
             self.may_run.set()
 
-    def has_backend_for(self, delta_norm: float) -> bool:
-        low, high = sorted((delta_norm, self._delta_norm))
-        return high <= _MAX_NORM_RATIO * low
-
-    def select_backend(self, weights: Weights, delta_norm: float) -> None:
+    def select_backend(self, weights: Weights, limits: GateLimits) -> None:
+        """Do nothing if the backend was selected for deltas of a similar size."""
+        low, high = sorted((delta_norm := limits.euclidean_norm, self._delta_norm))
+        if high <= _MAX_NORM_RATIO * low:
+            return
         previous_backend, self._delta_norm = self.runner.evaluation_backend, delta_norm
         select_evaluation_backend(self.runner, weights, self.secret_data, delta_norm=delta_norm)
         if self.runner.evaluation_backend != previous_backend:
@@ -138,8 +149,7 @@ class Worker:
         if is_first:
             self.runner = PausableRunner(task, self.may_run, self._record_step)
             self.cache = OutputCache(self.runner, self.secret_data)
-        else:
-            self._clear_outputs()
+        self._clear_outputs()
         self.secret_data_hash = secret_data_hash
 
     def _clear_outputs(self) -> None:
@@ -149,3 +159,4 @@ class Worker:
             self.cache.forward_count,
         )
         self.cache = cache
+        self.checker = SecretChecker(self.runner, self.secret_data, np.random.default_rng())

@@ -3,20 +3,14 @@
 Each imports `operator.recipes` itself, because the other commands do not need NumPy.
 """
 
-import asyncio
-import signal
-import sys
-from contextlib import ExitStack
 from pathlib import Path
 
 import click
 
-from mirelay.cli.common import report_expected_errors
 from mirelay.cli.network.options import (
     POSITIVE_INTEGER,
     Output,
     create_operator_command,
-    create_progress_reporter,
     describe_change,
     describe_settings,
     explanation_option,
@@ -36,51 +30,26 @@ async def print_recipe(operator: Operator) -> Output:
 
 
 @create_operator_command("set-recipe")
-@click.argument("assignments", metavar="KEY=VALUE...", nargs=-1, required=True)
-@explanation_option
-async def set_recipe(operator: Operator, assignments: tuple[str, ...], explanation: str) -> Output:
-    """Change the learning rate or its schedule for later turns. Open turns keep theirs."""
-    from mirelay.operator.recipes import change_recipe
-
-    values = parse_assignments(assignments)
-    return describe_change(await change_recipe(operator, values, explanation))
-
-
-@create_operator_command("recalibrate")
 @click.argument("assignments", metavar="[KEY=VALUE]...", nargs=-1)
-@click.option("--training-data", type=_DATA_PATH, required=True, help="For the trial turns.")
-@click.option("--secret-data", type=_DATA_PATH, required=True, help="The validators' dataset.")
-@click.option("--step-count", type=POSITIVE_INTEGER, help="Of a turn. Default: timed here.")
+@click.option("--secret-data", type=_DATA_PATH, help="Needed except for the rate and its schedule.")
+@click.option("--step-count", type=POSITIVE_INTEGER, help="Of a turn on the operator's machine.")
 @explanation_option
-def recalibrate_gate(
+async def set_recipe(
     operator: Operator,
     assignments: tuple[str, ...],
-    training_data: Path,
-    secret_data: Path,
+    secret_data: Path | None,
     step_count: int | None,
     explanation: str,
 ) -> Output:
-    """Measure the gate's limits again on the head, with any changes to the recipe."""
-    from mirelay.operator.recipes import recalibrate_network
+    """Change the recipe for later turns. Open turns keep theirs."""
+    from mirelay.operator.recipes import change_recipe
 
-    coroutine = recalibrate_network(
-        operator,
-        parse_assignments(assignments),
-        explanation,
-        training_data=training_data,
-        secret_data=secret_data,
-        step_count=step_count,
-        on_progress=create_progress_reporter("Calibrating"),
+    values = parse_assignments(assignments)
+    return describe_change(
+        await change_recipe(
+            operator, values, explanation, secret_data=secret_data, step_count=step_count
+        )
     )
-    # `run_command` handles signals in the event loop, which the calibration blocks.
-    with report_expected_errors(), ExitStack() as stack:
-        for number in (signal.SIGINT, signal.SIGTERM):
-            stack.callback(signal.signal, number, signal.signal(number, _exit_on_signal))
-        return describe_change(asyncio.run(coroutine))
 
 
-def _exit_on_signal(number: int, frame: object) -> None:
-    sys.exit(128 + number)
-
-
-COMMANDS = (print_recipe, set_recipe, recalibrate_gate)
+COMMANDS = (print_recipe, set_recipe)

@@ -57,7 +57,7 @@ class PracticeTurn(Worker):
             unused_example_count=len(trainer.indices),
             examples_per_turn=trainer.session.used_example_count,
             step_count=self.step_count,
-            full_step_count=min(trainer.calibration.step_count, budget.max_step_count),
+            full_step_count=min(trainer.limits.step_count, budget.max_step_count),
             training_s=training_s,
             checking_s=time.monotonic() - start_time - training_s,
             backend=str(trainer.runner.training_backend),

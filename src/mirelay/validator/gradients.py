@@ -1,0 +1,66 @@
+"""The recent gradients of the secret loss, which gates and audits share."""
+
+import asyncio
+from collections import deque
+from typing import NamedTuple
+
+import numpy as np
+
+from mirelay.validation.secret_gradient import (
+    ANCHOR_VERSION_COUNT,
+    SecretGradient,
+    compute_gradient_interval,
+    compute_secret_gradient,
+)
+from mirelay.validator.versions import VersionReader
+from mirelay.validator.worker import Worker
+
+_MAX_GRADIENT_COUNT = 3  # Audits lag behind the gate.
+_MAX_INTERVAL_COUNT = 3  # The age at which a gradient is no longer used.
+
+
+class _Entry(NamedTuple):
+    secret_data_hash: str | None
+    version: int  # The last one in its anchor.
+    gradient: SecretGradient
+
+
+class GradientCache:
+    """Each method receives the worker of its caller, whose secret dataset the result is from."""
+
+    def __init__(self, reader: VersionReader) -> None:
+        self._reader = reader
+        self._entries = deque[_Entry](maxlen=_MAX_GRADIENT_COUNT)
+        self._lock = asyncio.Lock()
+
+    async def find_gradient(
+        self, worker: Worker, version: int, interval_count: int = _MAX_INTERVAL_COUNT
+    ) -> SecretGradient | None:
+        """Return the newest gradient for a child of `version`, without waiting for one."""
+        count = interval_count * compute_gradient_interval(worker.secret_data, version)
+        for record in reversed(await self._reader.list_lineage(version, count)):
+            for entry in self._entries:
+                if entry[:2] == (worker.secret_data_hash, record.version):
+                    return entry.gradient
+        return None
+
+    async def get_gradient(self, worker: Worker, version: int) -> SecretGradient:
+        gradient = await self.find_gradient(worker, version)
+        return gradient or await self.refresh_gradient(worker, version)
+
+    async def refresh_gradient(self, worker: Worker, version: int) -> SecretGradient:
+        """Compute a gradient at `version`, unless one is less than an interval old."""
+        async with self._lock:
+            if gradient := await self.find_gradient(worker, version, 1):
+                return gradient
+            lineage = await self._reader.list_lineage(version, ANCHOR_VERSION_COUNT)
+            anchor = await self._reader.average_versions(lineage)
+
+            def compute_entry() -> _Entry:
+                gradient = compute_secret_gradient(
+                    worker.runner, anchor, worker.secret_data, np.random.default_rng(), version
+                )
+                return _Entry(worker.secret_data_hash, lineage[-1].version, gradient)
+
+            self._entries.append(entry := await worker.run_function(compute_entry))
+            return entry.gradient
