@@ -1,0 +1,1 @@
+"""Creates a network: version 0, the terms of its first turns, and the directories."""

@@ -1,0 +1,167 @@
+"""Computes version 0, the recipe, the metric and the gate's limits (journal/init-phases.md)."""
+
+import math
+from collections.abc import Callable
+from functools import partial
+
+import numpy as np
+from msgspec.structs import replace
+
+from mirelay.operator.estimates import TrainingSummary
+from mirelay.operator.genesis.head import find_head
+from mirelay.operator.genesis.inputs import TrainingInputs, compute_source_hash
+from mirelay.operator.genesis.metered_runner import TRAINING_COST
+from mirelay.operator.genesis.model import InitialModel
+from mirelay.operator.genesis.phases import PhaseRunner
+from mirelay.operator.genesis.timing import TIMED_EXAMPLE_COUNT, measure_turn_steps
+from mirelay.operator.genesis.training import EVALUATION_EXAMPLE_COUNT, InitialTrainer
+from mirelay.operator.minimum_turn import fit_default_timeout
+from mirelay.operator.specification import NetworkSpecification
+from mirelay.tasks.backend import Backend
+from mirelay.tasks.metric.blob import decode_metric, encode_metric
+from mirelay.tasks.metric.measurement import measure_metric
+from mirelay.tasks.metric.metric import Metric
+from mirelay.tasks.recipe import RecipeSettings, create_recipe
+from mirelay.tasks.recipe_fitting import fit_recipe
+from mirelay.validation.rate_steering import METRIC_EXAMPLE_COUNT, find_initial_rate
+from mirelay.validation.references import measure_limits
+from mirelay.weights.model_weights import Array, FloatArray, Weights
+
+_MAX_HEAD_EXAMPLE_COUNT = 4096  # With more, version 0 trains the other layers too.
+_RATE_COST, _LIMITS_COST, _TYPICAL_EPOCH_COUNT = 4000, 1280, 4  # Typical values, for the progress.
+
+
+def fit_initial_model(
+    specification: NetworkSpecification, inputs: TrainingInputs, phases: PhaseRunner | None = None
+) -> InitialModel:
+    """It reads none of the data paths of `specification`, and selects no backend."""
+    return ModelFitter(specification, inputs, phases or PhaseRunner()).fit_model()
+
+
+class ModelFitter:
+    """Each phase has its own random generator, so that a resumed run has the same results."""
+
+    def __init__(
+        self,
+        specification: NetworkSpecification,
+        inputs: TrainingInputs,
+        phases: PhaseRunner,
+        training_share: float = 1.0,
+    ) -> None:
+        """`training_share` reduces the examples and the steps of version 0."""
+        self._training_share = training_share
+        self._specification, self._inputs, self._run_phase = specification, inputs, phases.run_phase
+        self._runner, self._secret_data = inputs.runner, inputs.secret_data
+
+    def fit_model(self) -> InitialModel:
+        step_count, minimum_turn_ms = self._run_phase(
+            "Timing a turn", (1 + TRAINING_COST) * TIMED_EXAMPLE_COUNT, self._time_turn
+        )
+        recipe, weights, training = self.fit_version_0(step_count)
+        recipe, metric = self.fit_optimizer(recipe, weights, "version 0")
+        runner, generator = self._runner, self._create_generator()
+        # bfloat16 can hide the reference turn's delta.
+        backend = runner.evaluation_backend
+        runner.evaluation_backend = Backend(backend.device)
+        arguments = runner, recipe, metric, weights, 0, self._secret_data, generator
+        limits = self._run_phase(
+            "Measuring the gate's limits",
+            _LIMITS_COST,
+            lambda: measure_limits(*arguments, step_count=step_count),
+        )
+        runner.evaluation_backend = backend
+        return InitialModel(
+            weights,
+            recipe,
+            limits,
+            self._secret_data.compute_fingerprint(),
+            compute_source_hash(self._specification),
+            training,
+            minimum_turn_ms,
+            encode_metric(metric),
+        )
+
+    def fit_version_0(self, step_count: int) -> tuple[RecipeSettings, Weights, TrainingSummary]:
+        runner, weights, is_pretrained, training_data, secret_data = self._inputs
+        recipe = self._run_phase("Fitting the recipe", 0, self._fit_recipe)
+        indices, metric = self._create_generator().permutation(len(training_data)), None
+        indices = indices[: int(self._training_share * len(indices))]
+        trainer = InitialTrainer(runner, recipe, training_data, secret_data)
+        if is_pretrained and (head_name := find_head(runner, weights, training_data)):
+            sample = indices[:_MAX_HEAD_EXAMPLE_COUNT]
+            weights, summary = self._run_training_phase(
+                "Fitting the output layer",
+                len(sample) + 2 * EVALUATION_EXAMPLE_COUNT,
+                partial(trainer.fit_head, weights, head_name, sample),
+            )
+            if len(sample) == len(indices):
+                return recipe, weights, summary
+        if recipe.is_preconditioned:
+            recipe, metric = self.fit_optimizer(recipe, weights, "the initial weights")
+        trainer = InitialTrainer(runner, recipe, training_data, secret_data, metric)
+        max_step_count = math.ceil(
+            self._training_share * self._specification.count_initial_steps(step_count)
+        )
+        example_count = min(max_step_count * recipe.batch_size, _TYPICAL_EPOCH_COUNT * len(indices))
+        return recipe, *self._run_training_phase(
+            "Training version 0",
+            (1 + TRAINING_COST) * example_count + EVALUATION_EXAMPLE_COUNT,
+            partial(trainer.train_weights, weights, indices, max_step_count),
+        )
+
+    def fit_optimizer(
+        self, recipe: RecipeSettings, weights: Weights, weights_label: str
+    ) -> tuple[RecipeSettings, Metric]:
+        """Measure the metric and, unless the operator has set it, a preconditioned rate."""
+        runner, dataset, generator = self._runner, self._secret_data, self._create_generator()
+        indices = generator.permutation(len(dataset))[:METRIC_EXAMPLE_COUNT]
+        blob = self._run_phase(
+            f"Measuring the metric at {weights_label}",
+            len(indices),
+            lambda: encode_metric(measure_metric(runner, weights, dataset, indices, recipe.metric)),
+        )
+        metric = decode_metric(blob, weights.manifest)
+        if not recipe.is_preconditioned or "learning_rate" in self._specification.recipe:
+            return recipe, metric
+        rate = self._run_phase(
+            f"Finding the learning rate at {weights_label}",
+            _RATE_COST,
+            lambda: find_initial_rate(runner, recipe, weights, metric, dataset, generator),
+        )
+        return replace(recipe, learning_rate=rate), metric
+
+    def _run_training_phase(
+        self, label: str, cost: float, train: Callable[[], tuple[Weights, TrainingSummary]]
+    ) -> tuple[Weights, TrainingSummary]:
+        """The saved result omits the frozen tensors."""
+
+        def compute_result() -> tuple[FloatArray, dict[str, Array], TrainingSummary]:
+            weights, summary = train()
+            return weights.parameters, weights.buffers, summary
+
+        parameters, buffers, summary = self._run_phase(label, cost, compute_result)
+        initial = self._inputs.weights
+        return Weights(initial.manifest, parameters, buffers, initial.frozen), summary
+
+    def _time_turn(self) -> tuple[int, int]:
+        """Return the steps of a turn, and the milliseconds for the task's `min_example_count`."""
+        runner, weights, is_pretrained, training_data, _ = self._inputs
+        parameters = (specification := self._specification).create_uncalibrated_parameters()
+        recipe = create_recipe(runner.task, specification.recipe, is_pretrained=is_pretrained)
+        turn_seconds = parameters.turn_duration_ms / 1000
+        steps = measure_turn_steps(runner, recipe, weights, training_data, turn_seconds)
+        fit_default_timeout(specification, parameters, steps.minimum_turn_ms)  # It can raise.
+        step_count = specification.step_count or steps.step_count
+        return max(step_count, steps.required_step_count), steps.minimum_turn_ms
+
+    def _fit_recipe(self) -> RecipeSettings:
+        return fit_recipe(
+            self._runner,
+            self._inputs.training_data,
+            self._specification.recipe,
+            seed=self._specification.seed,
+            pretrained_weights=self._inputs.weights if self._inputs.is_pretrained else None,
+        )
+
+    def _create_generator(self) -> np.random.Generator:
+        return np.random.default_rng(self._specification.seed)
