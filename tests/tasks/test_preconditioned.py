@@ -35,7 +35,9 @@ class Network:
 
 
 @pytest.mark.parametrize("optimizer", ["natural", "whitened-muon"])
-def test_small_update_lowers_the_loss_by_the_rate(optimizer):
+def test_small_update_lowers_the_loss_by_the_rate(optimizer, monkeypatch):
+    # A large tensor must not be updated during the backward pass (F1210).
+    monkeypatch.setattr("mirelay.tasks.session._MIN_EARLY_UPDATE_SIZE", 1)
     network, indices = Network(optimizer=optimizer, learning_rate=0.001), np.arange(96)
     before, after = (
         network.runner.compute_losses(weights, DATASET, indices).mean()

@@ -102,6 +102,7 @@ class TrainingSession:
             item
             for item in model.parameters()
             if is_optimizer_per_tensor
+            and not isinstance(optimizer, PreconditionedOptimizer)
             and backend.device == "cpu"  # An accelerator would wait for the additional calls.
             and item.requires_grad
             and item.numel() >= _MIN_EARLY_UPDATE_SIZE
