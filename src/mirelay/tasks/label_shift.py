@@ -4,14 +4,12 @@ The logits are offset by the logarithm of the ratio of the collection's label fr
 network's. The offset explains the skew, so the model does not learn it (journal/recipe.md).
 """
 
-from collections.abc import Callable, Iterable, Sequence
-from typing import Any
+from collections.abc import Iterable, Sequence
 
 import torch
-from torch import Generator, Tensor, nn
-from torch.nn import functional
-from torch.overrides import TorchFunctionMode
+from torch import Tensor, nn
 
+from mirelay.tasks.logits import transform_logits
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Batch, ClassifierTask, Dataset, Indices, LossFunction
 from mirelay.weights.model_weights import Weights
@@ -34,11 +32,12 @@ def count_labels(
     def count_batch_labels(model: nn.Module, batch: Batch) -> list[Tensor]:
         counts: list[Tensor] = []
 
-        def record_counts(label_counts: Tensor) -> None:
-            counts.append(label_counts)
+        def record_counts(logits: Tensor, labels: Tensor) -> Tensor:
+            counts.append(_count_batch_labels(logits, labels))
+            return logits
 
-        with _LogitOffsetMode(record_counts):
-            example_count = len(task.compute_losses(model, batch, generator))
+        compute_losses = transform_logits(task.compute_losses, record_counts)
+        example_count = len(compute_losses(model, batch, generator))
         return [item for item in counts if item.sum() == example_count]
 
     def count_all_labels(batches: Iterable[Batch]) -> tuple[int, ...]:
@@ -73,12 +72,13 @@ def correct_label_shift(compute_losses: LossFunction, label_counts: Sequence[int
     network_frequencies = network_counts / network_counts.sum()
     turn_counts = _PRIOR_EXAMPLE_COUNT * network_frequencies
 
-    def compute_offsets(batch_counts: Tensor) -> Tensor | None:
-        if batch_counts.shape != turn_counts.shape:
-            return None
-        return (turn_counts.add_(batch_counts) / network_frequencies).log()
+    def add_offsets(logits: Tensor, labels: Tensor) -> Tensor:
+        if logits.shape[1] != len(label_counts):
+            return logits
+        turn_counts.add_(_count_batch_labels(logits, labels))
+        return logits + (turn_counts / network_frequencies).log().to(logits.device)
 
-    return _add_logit_offsets(compute_losses, compute_offsets)
+    return transform_logits(compute_losses, add_offsets)
 
 
 def add_weak_label_offsets(
@@ -88,36 +88,13 @@ def add_weak_label_offsets(
     network_counts = torch.tensor(label_counts) + 1.0
     counts = torch.tensor(turn_counts) * network_counts.mean() / network_counts
     offsets = (counts + _WEAK_PRIOR_CLASS_COUNT).log()
-    return _add_logit_offsets(
-        compute_losses, lambda batch_counts: offsets if len(batch_counts) == len(offsets) else None
-    )
+
+    def add_offsets(logits: Tensor, labels: Tensor) -> Tensor:
+        return logits + offsets.to(logits.device) if logits.shape[1] == len(offsets) else logits
+
+    return transform_logits(compute_losses, add_offsets)
 
 
-def _add_logit_offsets(
-    compute_losses: LossFunction, compute_offsets: Callable[[Tensor], Tensor | None]
-) -> LossFunction:
-    def compute_corrected_losses(model: nn.Module, batch: Batch, generator: Generator) -> Tensor:
-        with _LogitOffsetMode(compute_offsets):
-            return compute_losses(model, batch, generator)
-
-    return compute_corrected_losses
-
-
-class _LogitOffsetMode(TorchFunctionMode):
-    """Passes the label counts of each cross-entropy to `compute_offsets`, and adds its result."""
-
-    def __init__(self, compute_offsets: Callable[[Tensor], Tensor | None]) -> None:
-        super().__init__()
-        self._compute_offsets = compute_offsets
-
-    def __torch_function__(
-        self, func: Any, types: Any, args: Any = (), kwargs: dict[str, Any] | None = None
-    ) -> Any:
-        if func is functional.cross_entropy or func is functional.nll_loss:
-            logits, labels = args  # Both functions pass their other arguments by keyword.
-            if logits.ndim == 2 and not labels.is_floating_point():
-                is_counted = (labels >= 0) & (labels < logits.shape[1])  # Not `ignore_index`.
-                counts = labels[is_counted].cpu().bincount(minlength=logits.shape[1])
-                if (offsets := self._compute_offsets(counts)) is not None:
-                    args = (logits + offsets.to(logits.device)).log_softmax(dim=1), labels
-        return func(*args, **(kwargs or {}))
+def _count_batch_labels(logits: Tensor, labels: Tensor) -> Tensor:
+    is_counted = (labels >= 0) & (labels < logits.shape[1])  # Not `ignore_index`.
+    return labels[is_counted].cpu().bincount(minlength=logits.shape[1])

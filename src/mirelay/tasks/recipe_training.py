@@ -131,9 +131,10 @@ def train_recipe_turn(
     *,
     metric: Metric | None,
     seed: int = 0,
+    step_count: int | None = None,
 ) -> Weights:
-    """Spread a whole turn's steps over consecutive `versions`, with the last step on the last."""
-    step_count = recipe.count_max_steps(len(indices))
+    """Spread a turn's steps over consecutive `versions`, with the last step on the last."""
+    step_count = step_count or recipe.count_max_steps(len(indices))
     schedule = (np.arange(1, step_count + 1) * len(versions) - 1) // step_count
     current = schedule[0]
     with start_recipe_session(
