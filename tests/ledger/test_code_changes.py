@@ -6,7 +6,7 @@ import pytest
 from mirelay.client.verification import verify_genesis
 from mirelay.ledger.books import LedgerInvariantError
 from mirelay.ledger.machine import Ledger
-from mirelay.ledger.rules import review
+from mirelay.ledger.rules import audits
 from mirelay.ledger.verification import verify_ledger
 from mirelay.protocol import commands, reasons, rules_versions
 from mirelay.protocol.entries import Proposal, decode_body
@@ -73,7 +73,7 @@ def test_change_to_the_fields_of_parameters_keeps_the_network_id(driver, is_fiel
 
 def test_rule_change_without_a_new_version_stops_the_replay(monkeypatch):
     entries = create_history().entries
-    monkeypatch.setattr(review, "compute_reward", lambda *arguments: 7)
+    monkeypatch.setattr(audits, "compute_reward", lambda *arguments: 7)
     with pytest.raises(LedgerInvariantError, match=r"do not follow.*reward=100.*reward=7"):
         replay_entries(entries)
 
@@ -110,7 +110,7 @@ def test_turn_keeps_its_rules_and_a_release_without_them_still_opens_the_ledger(
     versions = [turn.rules_version for turn in driver.state.open_turns]
     assert versions == [MAX_RULES_VERSION, NEXT_VERSION]
     driver.advance_time(WINDOW_MS)
-    monkeypatch.setattr(review, "compute_reward", lambda *arguments: 7)
+    monkeypatch.setattr(audits, "compute_reward", lambda *arguments: 7)
     driver.report_audit(new_turn_id)
     state = replay_entries(driver.entries).state
     assert [state.turns[turn_id].settlement.reward for turn_id in (1, 2)] == [100, 7]

@@ -1,6 +1,5 @@
 """Operations that need the operator's signing key."""
 
-import asyncio
 import logging
 import re
 from collections.abc import AsyncIterator, Mapping
@@ -44,7 +43,6 @@ from mirelay.operator.parameter_rules import (
     compute_default_slot_ms,
 )
 from mirelay.operator.preconditions import require_common_history, require_restorable_weights
-from mirelay.operator.revert_limits import create_revert_record
 from mirelay.protocol.commands import (
     AcceptRestore,
     ActivateRules,
@@ -62,7 +60,6 @@ from mirelay.protocol.commands import (
     Voucher,
 )
 from mirelay.protocol.config_files import ConfigError, check_keys, load_config
-from mirelay.protocol.errors import RequestError
 from mirelay.protocol.network import Member, Parameters, RecipeRecord
 from mirelay.protocol.records import Archive, Receipt
 from mirelay.protocol.rules_versions import (
@@ -70,6 +67,7 @@ from mirelay.protocol.rules_versions import (
     require_known_rules,
 )
 from mirelay.protocol.signing import SigningKey
+from mirelay.protocol.steering import Steering
 from mirelay.protocol.tls import Credentials
 from mirelay.protocol.tokens import Invite
 from mirelay.protocol.types import HASH_PATTERN, Identifier, Message, T, encode_canonical_json
@@ -80,7 +78,6 @@ from mirelay.storage.keys import load_key
 
 _INITIAL_FUNDING_REFERENCE = "initial-funding"
 _MEMBERS_TIMEOUT_S = 2.0
-_WIDENING_TIMEOUT_S = 60.0
 _DEPOSIT_WARNING = "A queued contributor gets no turn before agreeing to the higher deposit."
 
 _Message = TypeVar("_Message", bound=Message)
@@ -298,8 +295,15 @@ class Operator:
         warnings = (_DEPOSIT_WARNING,) if parameters.deposit > previous.deposit else ()
         return Change(request.revision, previous, parameters, receipt, warnings)
 
-    async def change_recipe(self, revision: int, record: RecipeRecord, explanation: str) -> Receipt:
-        return await self._submit_request(ChangeRecipe(revision, record, explanation))
+    async def change_recipe(
+        self,
+        revision: int,
+        record: RecipeRecord,
+        explanation: str,
+        steering: Steering | None = None,
+    ) -> Receipt:
+        request = ChangeRecipe(revision, record, explanation, steering or msgspec.UNSET)
+        return await self._submit_request(request)
 
     async def activate_rules(self, exempt_members: tuple[str, ...] = ()) -> Receipt:
         """Switch to this release's rules. Every member that is not exempt must support them."""
@@ -319,34 +323,7 @@ class Operator:
         """Append a version that restores the weights of the parent of `version`."""
         async with self.connect() as client:
             await require_restorable_weights(client, version - 1)
-            request = _validate_message(RevertVersion(version, explanation))
-            # First, because a turn on the restored weights keeps the limits of its assignment.
-            await self._widen_limits(client, version)
-        return await self._submit_request(request)
-
-    async def _widen_limits(self, client: NetworkClient, version: int) -> None:
-        """Record limits for the parent of `version`. A failure must not prevent the revert."""
-        try:
-            async with asyncio.timeout(_WIDENING_TIMEOUT_S):
-                status = await client.get_status()
-                if (record := await create_revert_record(client, status, version)) is None:
-                    return
-                explanation = f"Wider limits for the weights of version {version - 1}."
-                await self.change_recipe(status.recipe_revision + 1, record, explanation)
-        except (OSError, RequestError, ValueError) as error:
-            _logger.warning(
-                "The gate's limits may not suit the weights of version %d, so honest turns could "
-                "fail. Run `mirelay network pause`, `recalibrate` and `resume`. Cause: %r",
-                version - 1,
-                error,
-            )
-        else:
-            _logger.warning(
-                "Recipe revision %d widens the gate's limits, which were measured after version "
-                "%d. After the revert, run `mirelay network recalibrate` to measure them again.",
-                status.recipe_revision + 1,
-                version - 1,
-            )
+        return await self._submit_request(RevertVersion(version, explanation))
 
     async def set_mirrors(self, urls: tuple[str, ...]) -> Receipt:
         return await self._submit_request(SetMirrors(urls))

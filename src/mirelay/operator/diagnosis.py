@@ -28,7 +28,7 @@ _REMEDIES = {
     "audit_backlog": "Start every validator, or add cores. Assignment resumes by itself.",
     "gate_timeouts": "Check the validators' logs, or raise it with `mirelay network set`.",
     "gate_refusals": (
-        "Run `mirelay network recalibrate` with other settings, such as optimizer=adamw, and ask "
+        "Run `mirelay network set-recipe` with other settings, such as optimizer=adamw, and ask "
         "for collections that mix classes. If the accounts cheat, run `mirelay network exclude`."
     ),
     "queue_empty": "Give contributors the output of `mirelay network invite` and `voucher`.",
