@@ -15,6 +15,11 @@ from mirelay.validation.findings import Finding, ReasonCode
 from mirelay.weights.model_weights import Weights
 from mirelay.weights.segment import SegmentError, encode_turn
 
+WRONG_LABELS_WARNING = (
+    "Many labels look wrong: training made the model less certain. Check that each example has "
+    "the right class, or validators will probably refuse the turn, which costs nothing."
+)
+
 _CHECKSUM_BYTES = 32
 _EXPLANATIONS = {
     ReasonCode.INVALID_STRUCTURE: "Training produced a negative variance.",

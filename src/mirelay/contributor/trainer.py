@@ -19,6 +19,7 @@ from mirelay.contributor.following import HeldVersion
 from mirelay.contributor.pacing import TurnBudget
 from mirelay.contributor.spilling import trim_heap
 from mirelay.contributor.submission import (
+    WRONG_LABELS_WARNING,
     EncodedTurn,
     SelfCheckError,
     create_encoded_turn,
@@ -53,7 +54,12 @@ from mirelay.tasks.task import Dataset, ExampleIds, Indices
 from mirelay.tasks.threads import limit_default_threads
 from mirelay.validation.calibration import Calibration, decode_calibration
 from mirelay.validation.findings import EXCESS_REASON_CODES
-from mirelay.validation.public_checks import check_public_limits, measure_delta, shrink_child
+from mirelay.validation.public_checks import (
+    check_public_limits,
+    has_low_confidence,
+    measure_delta,
+    shrink_child,
+)
 from mirelay.validation.public_limits import GateLimits, adapt_limits
 from mirelay.validation.turn_settings import load_turn_settings
 from mirelay.weights.model_weights import Weights
@@ -72,6 +78,7 @@ class Trainer:
     data_stamps: frozenset[int]  # Of the files that `dataset` may depend on.
     recipe: RecipeSettings
     limits: GateLimits
+    has_doubtful_labels = False  # According to the latest `check_result`.
     # These exist from `start_session` to `discard_turn`.
     session: TrainingSession
     base: HeldVersion  # On which the session started or was last rebased.
@@ -264,6 +271,9 @@ class Trainer:
         while True:
             delta = measure_delta(self.metric, parent, self._child)
             if (finding := check_public_limits(limits, parent, self._child, delta)) is None:
+                self.has_doubtful_labels = has_low_confidence(limits, parent, delta)
+                if self.has_doubtful_labels:
+                    _logger.warning(WRONG_LABELS_WARNING)
                 return result
             if finding.reason_code not in EXCESS_REASON_CODES or shrink_count == _MAX_SHRINK_COUNT:
                 raise SelfCheckError(explain_finding(finding))

@@ -28,8 +28,8 @@ _TEMPLATES = {
     "verdict_overdue": "The network is closed, and no verdict arrived within {timeout_ms} ms.",
     "checks_passed": "The turn was accepted, and the challenge window closed without an upheld "
     "challenge.",
-    "copied_delta": "The change repeats an earlier one: their cosine is {value}, and the limit is "
-    "{limit}.",
+    "copied_delta": "The change repeats or reverses earlier ones.",
+    "low_confidence": "The change makes the model less certain, as training on wrong labels does.",
     "non_finite_loss": "The submitted model's loss is not finite on held-out examples.",
     "harm": "The change clearly raises the loss on held-out examples.",
     "group_harm": 'The change raises the loss on held-out examples of class "{class_name}". '

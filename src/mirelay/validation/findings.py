@@ -19,6 +19,7 @@ class ReasonCode(enum.StrEnum):
     LAYER_SCALE = "layer_scale"
     BUFFER_CHANGE = "buffer_change"
     COPIED_DELTA = "copied_delta"
+    LOW_CONFIDENCE = "low_confidence"
     NON_FINITE_LOSS = "non_finite_loss"
     HARM = "harm"
     GROUP_HARM = "group_harm"

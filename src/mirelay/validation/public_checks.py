@@ -1,4 +1,4 @@
-"""The checks that read no secret. A client runs them first, so failing one forfeits the deposit."""
+"""The checks that read no secret. A client runs them before it submits."""
 
 import dataclasses
 import math
@@ -18,6 +18,7 @@ from mirelay.weights.model_weights import Array, FloatArray, Weights
 # A validator's. The client has none, so that another processor's rounding cannot cause a forfeit.
 ROUNDING_TOLERANCE = 0.01
 
+_MIN_CONFIDENCE_NORM_RATIO = 0.15  # The tiny delta of a single class has an erratic confidence.
 _CODEC_MARGIN = 0.95  # Encoding the result again changes its norm by a few percent.
 
 
@@ -55,6 +56,29 @@ def check_public_limits(
         if change > (1 + tolerance) * (limit := limits.get_buffer_limit(name)):
             return Finding(ReasonCode.BUFFER_CHANGE, change, limit, name)
     return None
+
+
+def compute_confidence(output_layer: str, parent: Weights, delta: Delta) -> float:
+    """Return the cosine of that tensor and its delta, in standard deviations of a random cosine."""
+    span = parent.manifest.parameter_slices[output_layer]
+    values, change = (
+        parent.parameters[span].astype(np.float64),
+        delta.values[span].astype(np.float64),
+    )
+    deviation = math.sqrt((values @ values) * (change @ change) / values.size)
+    return float(values @ change) / (deviation or 1)
+
+
+def has_low_confidence(
+    limits: GateLimits, parent: Weights, delta: Delta, factor: float = 1.0
+) -> bool:
+    """Wrong labels shrink a classifier's output layer. So can honest data, so this only refuses."""
+    if (
+        limits.output_layer is None
+        or delta.norm < _MIN_CONFIDENCE_NORM_RATIO * limits.reference_norm
+    ):
+        return False
+    return compute_confidence(limits.output_layer, parent, delta) < factor * limits.min_confidence
 
 
 def compute_buffer_changes(parent: Weights, child: Weights) -> dict[str, float]:

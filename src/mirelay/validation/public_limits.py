@@ -31,6 +31,9 @@ class GateLimits(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
     """Of the reference delta. It selects the precision of the validators' forward passes."""
     max_buffer_changes: dict[str, float]
     """By the name of a buffer, or by its last component. Any other buffer must not change."""
+    output_layer: str | None = None
+    """The name of a classifier's last weight matrix."""
+    min_confidence: float = 0.0
     slope_deviation: float = 0.0
     """Of the change in one example's loss by the reference delta. It is 0 in formats 1 and 2."""
 

@@ -12,7 +12,7 @@ from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset, GroupedDataset, Indices
 from mirelay.validation.public_limits import GateLimits
-from mirelay.weights.manifest import TensorRole
+from mirelay.validation.references import find_output_layer
 from mirelay.weights.model_weights import Weights
 
 _MAX_POOL_SIZE = 1 << 17
@@ -37,7 +37,9 @@ def iterate_reference_versions(
     parent, turn_norm = versions[0], metric.compute_delta_norm(*versions)
     for indices in _iterate_collections(recipe, limits, secret_data, versions):
         step_count = math.ceil(_FIRST_STEP_SHARE * limits.step_count)
-        with start_recipe_session(runner, recipe, parent, secret_data, indices, seed=0) as session:
+        with start_recipe_session(
+            runner, recipe, parent, secret_data, indices, seed=0, metric=metric
+        ) as session:
             while session.step_count < limits.max_step_count:
                 while session.step_count < min(step_count, limits.max_step_count):
                     on_step()
@@ -74,10 +76,8 @@ def _estimate_class_sizes(
     class_count: int, versions: tuple[Weights, Weights]
 ) -> NDArray[np.float64] | None:
     """Return the squared change of each row of the output layer. It is 0 for an absent class."""
-    before, after = (item.get_tensors() for item in versions)
-    for spec in reversed(versions[0].manifest.get_specs(TensorRole.PARAMETER)):
-        if len(spec.shape) >= 2 and spec.shape[0] == class_count:
-            delta = np.subtract(after[spec.name], before[spec.name], dtype=np.float64)
-            sizes: NDArray[np.float64] = np.square(delta).reshape(class_count, -1).sum(axis=1)
-            return sizes
-    return None
+    if (name := find_output_layer(versions[0].manifest, class_count)) is None:
+        return None
+    before, after = (item.get_tensors()[name].astype(np.float64) for item in versions)
+    sizes: NDArray[np.float64] = np.square(after - before).reshape(class_count, -1).sum(axis=1)
+    return sizes

@@ -13,12 +13,18 @@ from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset
 from mirelay.validation.calibration import CalibrationError
-from mirelay.validation.public_checks import compute_buffer_changes, measure_delta
+from mirelay.validation.public_checks import (
+    compute_buffer_changes,
+    compute_confidence,
+    measure_delta,
+)
 from mirelay.validation.public_limits import GateLimits, compute_peak_rate_factor
+from mirelay.weights.manifest import Manifest, TensorRole
 from mirelay.weights.model_weights import Weights
 
 MAX_NORM_RATIO = 1.5
 
+_CONFIDENCE_MARGIN = 10.0
 _TURN_COUNT = 2
 _STEP_COUNT = 16  # Momentum has then nearly reached its steady state.
 _HELD_OUT_EXAMPLE_COUNT = 128
@@ -30,6 +36,7 @@ class _Reference(NamedTuple):
     norm: float
     euclidean_norm: float
     deviation: float
+    confidence: float
     buffer_changes: dict[str, float]
 
 
@@ -52,6 +59,7 @@ def measure_limits(
         reference_step_count = max(recipe.update_example_count // recipe.batch_size, 1)
     else:
         reference_step_count = min(max_step_count, _STEP_COUNT)
+    output_layer = find_output_layer(head.manifest, len(recipe.label_counts))
 
     def measure_reference() -> _Reference:
         held_out, pool = np.split(
@@ -78,6 +86,7 @@ def measure_limits(
             delta.norm,
             float(np.linalg.norm(delta.values)),
             float((after[is_finite] - before[is_finite]).std()),
+            compute_confidence(output_layer, head, delta) if output_layer else 0.0,
             compute_buffer_changes(head, child),
         )
 
@@ -95,7 +104,18 @@ def measure_limits(
         max_norm=MAX_NORM_RATIO * norm * (1 if recipe.is_preconditioned else math.sqrt(step_ratio)),
         euclidean_norm=statistics.fmean(item.euclidean_norm for item in references),
         max_buffer_changes=_derive_buffer_limits(head, references, step_ratio),
+        output_layer=output_layer,
+        min_confidence=min(statistics.fmean(item.confidence for item in references), 0)
+        - _CONFIDENCE_MARGIN,
         slope_deviation=statistics.fmean(item.deviation for item in references),
+    )
+
+
+def find_output_layer(manifest: Manifest, class_count: int) -> str | None:
+    """Return the name of the last trained matrix with a row for each class."""
+    specs = reversed(manifest.get_specs(TensorRole.PARAMETER))
+    return next(
+        (item.name for item in specs if item.shape[1:] and item.shape[0] == class_count), None
     )
 
 

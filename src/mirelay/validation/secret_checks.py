@@ -4,7 +4,7 @@ journal/bounded-gate.md has the measurements behind the constants.
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 import torch
@@ -13,8 +13,9 @@ from mirelay.tasks.runner import Losses, ModelRunner
 from mirelay.tasks.task import Dataset, Indices, TaskError
 from mirelay.validation.findings import Finding, ReasonCode
 from mirelay.validation.group_harm import GroupMonitor
-from mirelay.validation.public_checks import Delta, interpolate_weights
+from mirelay.validation.public_checks import Delta, has_low_confidence, interpolate_weights
 from mirelay.validation.public_limits import GateLimits
+from mirelay.validation.recent_copies import CopyDetector
 from mirelay.validation.secret_gradient import SecretGradient
 from mirelay.validation.secret_sample import (
     MIN_SECRET_EXAMPLE_COUNT,
@@ -22,7 +23,7 @@ from mirelay.validation.secret_sample import (
     SecretSample,
     compute_z_score,
 )
-from mirelay.weights.model_weights import Weights
+from mirelay.weights.model_weights import FloatArray, Weights
 
 _EXAMPLE_COUNTS = (64, 128, 256, 512)
 
@@ -68,6 +69,7 @@ class SecretChecker:
                 f"expected at least {MIN_SECRET_EXAMPLE_COUNT}"
             )
         self._runner, self._dataset, self._generator = runner, secret_data, generator
+        self.copy_detector = CopyDetector(runner.manifest.parameter_count, generator)
         self._groups = GroupMonitor(secret_data, generator)
         self._prepared: _Comparison | None = None
 
@@ -87,8 +89,20 @@ class SecretChecker:
         child: Weights,
         delta: Delta,
         refusal_count: int = 0,
+        ancestors: Sequence[FloatArray] = (),
     ) -> Finding | None:
-        """`child` has passed the public checks. `refusal_count` is that of its earlier siblings."""
+        """`child` has passed the public checks. `refusal_count` is that of its earlier siblings.
+
+        `ancestors` are `copy_detector`'s samples of up to `COPY_VERSION_COUNT` recent versions.
+        """
+        is_stalled, factor = (
+            refusal_count >= _MAX_REFUSAL_COUNT,
+            1 + _compute_relaxation(refusal_count),
+        )
+        if not is_stalled and self.copy_detector.is_copy(ancestors, child, factor):
+            return Finding(ReasonCode.COPIED_DELTA)
+        if not is_stalled and has_low_confidence(limits, parent, delta, factor):
+            return Finding(ReasonCode.LOW_CONFIDENCE)
         try:
             return self._check_child(limits, gradient, parent, child, delta, refusal_count)
         except NonFiniteLossError:
@@ -125,7 +139,7 @@ class SecretChecker:
             _compute_harm_unit(limits, delta, harms),
             delta.norm / limits.reference_norm,
         )
-        relaxation = max(refusal_count - 1, 0) / 2
+        relaxation = _compute_relaxation(refusal_count)
         is_stalled = refusal_count >= _MAX_REFUSAL_COUNT
         # After a deep revert, the reference turns are unlike the honest ones.
         max_harm = _MAX_HARM * max(unit * min(1 + relaxation, 3), is_stalled * float(harms.std()))
@@ -171,6 +185,10 @@ class SecretChecker:
         # The first sample screens the groups, so it needs an example of most.
         counts = _EXAMPLE_COUNTS[self._groups.group_count > _EXAMPLE_COUNTS[0] :]
         return _Comparison(self, parent, np.split(self._groups.draw_order(), counts)[:-1])
+
+
+def _compute_relaxation(refusal_count: int) -> float:
+    return max(refusal_count - 1, 0) / 2
 
 
 def _compute_harm_unit(limits: GateLimits, delta: Delta, harms: Losses) -> float:

@@ -18,6 +18,7 @@ from mirelay.validation.public_checks import (
     check_public_limits,
     measure_delta,
 )
+from mirelay.validation.recent_copies import COPY_VERSION_COUNT, CopyDetector
 from mirelay.validation.secret_sample import HashedWeights
 from mirelay.validator.findings import convert_error, convert_finding
 from mirelay.validator.gradients import GradientCache
@@ -25,8 +26,10 @@ from mirelay.validator.segments import SegmentPrefetcher
 from mirelay.validator.terms import TermsReader
 from mirelay.validator.versions import VersionReader
 from mirelay.validator.worker import Worker
-from mirelay.weights.model_weights import Weights
+from mirelay.weights.model_weights import FloatArray, Weights
 from mirelay.weights.segment import SegmentError, create_child
+
+_REPLAYED_VERSION_COUNT = 5
 
 
 class GateRunner:
@@ -43,6 +46,7 @@ class GateRunner:
         self._terms = terms
         self._segments = segments
         self._gradients = gradients
+        self._samples: dict[tuple[CopyDetector, str], FloatArray] = {}
         self._next_parent: Weights | None = None
         self._refused_turn_ids: dict[int, set[int]] = {}  # By the latest parent's version.
 
@@ -51,6 +55,7 @@ class GateRunner:
         worker, terms = self.worker, await self._terms.fetch_terms()
         _, limits = terms.load_settings(worker.runner.task, version)
         await worker.run_function(worker.select_backend, head, limits)
+        await self.sample_ancestors(version)
         self._next_parent = head
         await self.prepare_next_gate()
 
@@ -58,6 +63,21 @@ class GateRunner:
         """Evaluate the next parent while its child is still being trained."""
         parent, self._next_parent = self._next_parent, None
         await self.worker.run_function(self.worker.checker.prepare_parent, parent)
+
+    async def sample_ancestors(self, version: int) -> list[FloatArray]:
+        """Return samples for the test for copies. Only the newest versions are worth a replay."""
+        detector, samples = self.worker.checker.copy_detector, {}
+        lineage = await self._reader.list_lineage(version, COPY_VERSION_COUNT)
+        for record in lineage:
+            if (key := (detector, record.weights_hash)) in self._samples:
+                samples[key] = self._samples[key]
+            elif record in lineage[-_REPLAYED_VERSION_COUNT:] or self._reader.recent.find_weights(
+                key[1]
+            ):
+                _, weights = await self._reader.get_weights(record.version, record.weights_hash)
+                samples[key] = detector.sample_weights(weights)
+        self._samples = samples
+        return list(samples.values())
 
     async def run_job(self, job: Job) -> ReportGate:
         turn = job.turn
@@ -75,6 +95,8 @@ class GateRunner:
         child = await worker.run_function(decode_submission, turn, submission, parent, segments)
         if isinstance(child, Reason):
             return child
+        await worker.run_function(worker.select_backend, parent, limits)
+        ancestors = await self.sample_ancestors(version)
         gradient = await self._gradients.find_gradient(worker, version)
         refused_ids = self._refused_turn_ids.get(version, set()) - {turn.turn_id}
 
@@ -83,8 +105,9 @@ class GateRunner:
             arguments = parent, child.weights, delta
             if finding := check_public_limits(limits, *arguments, ROUNDING_TOLERANCE):
                 return finding
-            worker.select_backend(parent, limits)
-            return worker.checker.check_child(limits, gradient, *arguments, len(refused_ids))
+            return worker.checker.check_child(
+                limits, gradient, *arguments, len(refused_ids), ancestors
+            )
 
         if (finding := await worker.run_function(check_child)) is None:
             self._reader.recent.add_weights(child)

@@ -2,7 +2,7 @@
 
 import time
 
-from mirelay.contributor.submission import SelfCheckError
+from mirelay.contributor.submission import WRONG_LABELS_WARNING, SelfCheckError
 from mirelay.contributor.worker import Worker
 from mirelay.protocol.types import Message
 
@@ -48,6 +48,8 @@ class PracticeTurn(Worker):
         try:
             await self.run_computation(self._check_result)
             has_passed, message = True, "The result passes the self-check."
+            if trainer.has_doubtful_labels:
+                message = f"{message} {WRONG_LABELS_WARNING}"
         except SelfCheckError as error:
             has_passed, message = False, str(error)
         return PracticeResult(

@@ -1,0 +1,45 @@
+"""Compares a delta with the recent versions, on secret coordinates of the parameters."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from mirelay.weights.model_weights import Array, FloatArray, Weights
+
+COPY_VERSION_COUNT = 33
+
+_COORDINATE_COUNT = 1 << 15
+_MIN_LIMIT, _MAX_LIMIT = 0.6, 0.95  # An encoded replay exceeds both.
+_MEDIAN_FACTOR = 2.5
+_MIN_COSINE_COUNT = 4
+
+
+class CopyDetector:
+    def __init__(self, parameter_count: int, generator: np.random.Generator) -> None:
+        count = min(parameter_count, _COORDINATE_COUNT)
+        self._coordinates = np.sort(generator.choice(parameter_count, count, replace=False))
+
+    def sample_weights(self, weights: Weights) -> FloatArray:
+        sample: FloatArray = weights.parameters[self._coordinates]
+        return sample
+
+    def is_copy(self, ancestors: Sequence[FloatArray], child: Weights, factor: float) -> bool:
+        """`ancestors` are samples, and end with the parent's. `factor` raises the limit.
+
+        Honest deltas of a small model resemble each other, so the limit follows their cosines.
+        """
+        deltas = np.diff([*ancestors, self.sample_weights(child)], axis=0)
+        products = (deltas @ deltas.T).astype(np.float64)
+        cosines = [_compute_max_cosine(products[:end, :end]) for end in range(2, len(deltas) + 1)]
+        limit = _MAX_LIMIT
+        if len(cosines) > _MIN_COSINE_COUNT:
+            limit = max(_MEDIAN_FACTOR * float(np.median(cosines[:-1])), _MIN_LIMIT)
+        return bool(cosines) and cosines[-1] > min(factor * limit, _MAX_LIMIT)
+
+
+def _compute_max_cosine(products: Array) -> float:
+    """Compare the last delta with each earlier one, and with each sum of the newest ones."""
+    crossed, earlier = products[-1, -2::-1], products[-2::-1, -2::-1]
+    squared_norms = np.append(earlier.diagonal(), earlier.cumsum(0).cumsum(1).diagonal())
+    scales = np.sqrt((products[-1, -1] * squared_norms).clip(min=1e-60))
+    return float(np.abs(np.append(crossed, crossed.cumsum()) / scales).max())
