@@ -29,14 +29,15 @@ _EXAMPLE_COUNTS = (64, 128, 256, 512)
 
 # In standard errors.
 _MIN_SLOPE, _SLOPE_AT_CAP, _MAX_SLOPE_CREDIT = -1.3, 1.1, 2.0
-_UNCALIBRATED_MARGIN = 2.0  # A skewed collection shifts the class biases, and so that slope.
+_UNCALIBRATED_MARGIN = 3.5  # A skewed collection shifts the class biases, and so that slope.
 _SMALL_DELTA_CREDIT = 1.5
 _ACCEPTED_Z_SCORE, _REFUSED_Z_SCORE, _CONCLUSIVE_Z_SCORE = -0.7, 0.8, 4.0
 
+_BUFFER_ERROR_FACTOR = 3  # Running statistics follow each skewed collection.
 _TYPICAL_NORM_RATIO = 0.8  # Of a skewed turn to the reference turns.
 # In deviations of the reference turns.
 _MAX_HARM, _FORFEIT_HARM = 0.4, 2.0
-_MIN_SENSITIVITY = 0.1
+_MIN_SENSITIVITY = 0.2
 
 # After a harmful version, or on an unusually good one, a test could otherwise refuse every turn.
 _MAX_REFUSAL_COUNT = 11  # The stock client stops at its twelfth consecutive refusal.
@@ -135,21 +136,18 @@ class SecretChecker:
     ) -> Finding | None:
         comparison = self._take_comparison(parent)
         harms = next(comparison.iterate_harms(child))
-        unit, norm_ratio = (
+        unit, relaxation = (
             _compute_harm_unit(limits, delta, harms),
-            delta.norm / limits.reference_norm,
+            _compute_relaxation(refusal_count),
         )
-        relaxation = _compute_relaxation(refusal_count)
         is_stalled = refusal_count >= _MAX_REFUSAL_COUNT
         # After a deep revert, the reference turns are unlike the honest ones.
         max_harm = _MAX_HARM * max(unit * min(1 + relaxation, 3), is_stalled * float(harms.std()))
-        if compute_z_score(harms, max_harm) > 2:
+        if compute_z_score(harms, max_harm) > 2 * _get_error_factor(limits):
             return Finding(ReasonCode.HARM, is_near_limit=bool(harms.mean() < 2 * max_harm))
         if is_stalled:
             return None
-        if harms.std() < _MIN_SENSITIVITY * limits.slope_deviation * min(
-            norm_ratio, math.sqrt(norm_ratio)
-        ):
+        if _is_noise(limits, delta, (1 + relaxation) * harms):
             return Finding(ReasonCode.NO_BENEFIT)
         group = self._groups.find_harmed_group(
             comparison.samples[0].indices,
@@ -160,21 +158,24 @@ class SecretChecker:
         if group is not None:
             return Finding(ReasonCode.GROUP_HARM, group=group, is_near_limit=True)
         slope = _measure_slope(limits, gradient, delta, harms) + relaxation
-        if slope < _MIN_SLOPE:
-            return Finding(ReasonCode.NO_BENEFIT, is_near_limit=slope > -_CONCLUSIVE_Z_SCORE)
+        norm_ratio = delta.norm / limits.reference_norm
         size = min(norm_ratio / _TYPICAL_NORM_RATIO, 1)
         credit = min(slope, _MAX_SLOPE_CREDIT + relaxation) + _SMALL_DELTA_CREDIT * (1 - size)
+        if (slope + credit) / 2 < _MIN_SLOPE:
+            return Finding(ReasonCode.NO_BENEFIT, is_near_limit=slope > -_CONCLUSIVE_Z_SCORE)
+
+        def compute_excess(values: Losses) -> float:
+            return compute_z_score(values) / _get_error_factor(limits) - credit
+
         # A large delta can have a low loss, and still damage the export, which averages versions.
-        if compute_z_score(harms) - credit < _ACCEPTED_Z_SCORE and norm_ratio < 2:
+        if compute_excess(harms) < _ACCEPTED_Z_SCORE and norm_ratio < 2:
             return None
-        for harms in comparison.iterate_harms(
-            interpolate_weights(parent, child, max(size, 0.25) / 2)
-        ):
-            z_score = compute_z_score(harms) - credit
-            if z_score > _CONCLUSIVE_Z_SCORE:
+        midpoint = interpolate_weights(parent, child, max(size, 0.25) / 2)
+        for harms in comparison.iterate_harms(midpoint):
+            if (excess := compute_excess(harms)) > _CONCLUSIVE_Z_SCORE:
                 break
             bounds = _ACCEPTED_Z_SCORE, _REFUSED_Z_SCORE
-            if z_score < np.interp(len(harms), (0, _EXAMPLE_COUNTS[-1]), bounds):
+            if excess < np.interp(len(harms), (0, _EXAMPLE_COUNTS[-1]), bounds):
                 return None
         return Finding(ReasonCode.NO_BENEFIT, is_near_limit=True)
 
@@ -191,6 +192,17 @@ def _compute_relaxation(refusal_count: int) -> float:
     return max(refusal_count - 1, 0) / 2
 
 
+def _get_error_factor(limits: GateLimits) -> float:
+    return _BUFFER_ERROR_FACTOR if any(limits.max_buffer_changes.values()) else 1
+
+
+def _is_noise(limits: GateLimits, delta: Delta, harms: Losses) -> bool:
+    """Return whether the delta changes the losses much less than a trained one of its norm."""
+    norm_ratio = delta.norm / limits.reference_norm
+    expected = limits.slope_deviation * min(norm_ratio, math.sqrt(norm_ratio))
+    return float(harms.std()) < _MIN_SENSITIVITY * expected
+
+
 def _compute_harm_unit(limits: GateLimits, delta: Delta, harms: Losses) -> float:
     if not limits.has_reference:
         return float(harms.std()) or math.inf
@@ -205,6 +217,7 @@ def _measure_slope(
         return 0.5
     count, values = gradient.example_count, torch.from_numpy(delta.values)
     error = max(limits.compute_slope_error(delta.norm, count), harms.std() / math.sqrt(count))
+    error *= _get_error_factor(limits)
     raw, calibrated = (
         -float(torch.from_numpy(item) @ values) / (float(error) or math.inf)
         for item in (gradient.raw, gradient.calibrated)

@@ -1,7 +1,6 @@
 """Measures the next learning rate, metric and public limits, in a thread that no gate waits for."""
 
 import asyncio
-import logging
 import time
 
 import numpy as np
@@ -12,23 +11,15 @@ from mirelay.client.transfers import upload_segment
 from mirelay.protocol.api import NO_TURN_ID, Job
 from mirelay.protocol.commands import ReportSteering
 from mirelay.protocol.signing import SigningKey
-from mirelay.protocol.steering import STEERING_INTERVAL, Steering
+from mirelay.protocol.steering import STEERING_INTERVAL
 from mirelay.protocol.subjects import compute_subject_hash
-from mirelay.protocol.types import BlobReference, to_micros
+from mirelay.protocol.types import BlobReference
 from mirelay.tasks.metric.blob import encode_metric
 from mirelay.tasks.metric.metric import Metric
-from mirelay.tasks.task import TaskError
-from mirelay.validation.calibration import CalibrationError
-from mirelay.validation.public_limits import encode_limits
-from mirelay.validation.rate_steering import steer_recipe
-from mirelay.validation.references import measure_limits
-from mirelay.validation.turn_settings import load_turn_settings, scale_learning_rate
-from mirelay.validator.terms import Terms, TermsReader
+from mirelay.validation.turn_settings import load_turn_settings
+from mirelay.validator.terms import TermsReader
 from mirelay.validator.versions import VersionReader
 from mirelay.validator.worker import Worker
-from mirelay.weights.model_weights import Weights
-
-_logger = logging.getLogger(__name__)
 
 
 class SteeringRunner:
@@ -52,13 +43,22 @@ class SteeringRunner:
             (await self._reader.get_weights(record.version, record.weights_hash)).weights
             for record in await self._reader.list_lineage(version, STEERING_INTERVAL + 1)
         ]
-        try:
-            steering, metric = await self.worker.run_function(
-                self._measure_steering, terms, versions, version
-            )
-        except (CalibrationError, TaskError) as error:
-            _logger.warning("Version %d keeps the previous rate and limits: %s", version, error)
-            steering, metric = replace(terms.steering, version=version), None
+        runner = self.worker.runner
+        recipe, _ = load_turn_settings(runner.task, terms.record)
+        steering, metric = await self.worker.run_function(
+            measure_steering,
+            runner,
+            self.worker.secret_data,
+            recipe,
+            terms.load_settings(runner.task, version)[1],
+            terms.steering,
+            terms.metric,
+            versions,
+            version,
+            np.random.default_rng(),
+            has_metric=terms.steering.metric is not None,
+            on_step=runner.start_step,
+        )
         if metric is not None:
             steering = replace(steering, metric=await self._upload_metric(metric))
         return ReportSteering(
@@ -68,38 +68,6 @@ class SteeringRunner:
             job.recipe_revision,
             steering,
         )
-
-    def _measure_steering(
-        self, terms: Terms, versions: list[Weights], version: int
-    ) -> tuple[Steering, Metric | None]:
-        runner, previous = self.worker.runner, terms.steering
-        recipe, limits = load_turn_settings(runner.task, terms.record)
-        rate_factor, metric = steer_recipe(
-            runner,
-            recipe,
-            self.worker.secret_data,
-            versions,
-            version=version,
-            previous_version=previous.version,
-            rate_factor=previous.rate_factor,
-            has_metric=previous.metric is not None,
-            generator=np.random.default_rng(),
-        )
-        rate_factor_micros = previous.clip_rate_factor(to_micros(rate_factor))
-        steering = replace(previous, version=version, rate_factor_micros=rate_factor_micros)
-        limits = measure_limits(
-            runner,
-            scale_learning_rate(recipe, steering.rate_factor),
-            metric or terms.metric,
-            versions[-1],
-            version,
-            self.worker.secret_data,
-            np.random.default_rng(),
-            step_count=limits.step_count,
-            max_step_count=limits.max_step_count,
-            on_step=runner.start_step,
-        )
-        return replace(steering, limits_json=encode_limits(limits)), metric
 
     async def _upload_metric(self, metric: Metric) -> BlobReference:
         """Leave followers as long to fetch it, because nothing commits while a report waits."""
