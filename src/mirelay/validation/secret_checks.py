@@ -29,7 +29,6 @@ _EXAMPLE_COUNTS = (64, 128, 256, 512)
 
 # In standard errors.
 _MIN_SLOPE, _SLOPE_AT_CAP, _MAX_SLOPE_CREDIT = -1.3, 1.1, 2.0
-_UNCALIBRATED_MARGIN = 3.5  # A skewed collection shifts the class biases, and so that slope.
 _SMALL_DELTA_CREDIT = 1.5
 _ACCEPTED_Z_SCORE, _REFUSED_Z_SCORE, _CONCLUSIVE_Z_SCORE = -0.7, 0.8, 4.0
 
@@ -218,9 +217,6 @@ def _measure_slope(
     count, values = gradient.example_count, torch.from_numpy(delta.values)
     error = max(limits.compute_slope_error(delta.norm, count), harms.std() / math.sqrt(count))
     error *= _get_error_factor(limits)
-    raw, calibrated = (
-        -float(torch.from_numpy(item) @ values) / (float(error) or math.inf)
-        for item in (gradient.raw, gradient.calibrated)
-    )
+    slope = -float(torch.from_numpy(gradient.calibrated) @ values) / (float(error) or math.inf)
     penalty = _SLOPE_AT_CAP * (delta.norm / limits.max_norm) ** 2
-    return min(raw + _UNCALIBRATED_MARGIN, calibrated) - penalty
+    return slope - penalty

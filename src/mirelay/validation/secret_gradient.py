@@ -23,7 +23,6 @@ _MAX_LOGIT_COUNT = 1 << 23
 
 
 class SecretGradient(NamedTuple):
-    raw: FloatArray
     calibrated: FloatArray
     """Of `fit_calibrated_loss`."""
     example_count: int
@@ -52,10 +51,8 @@ def compute_secret_gradient(
         : count_gradient_examples(secret_data, version)
     ]
     arguments = runner, anchor, secret_data, indices
-    raw = calibrated = compute_mean_gradient(*arguments, runner.task.compute_losses)
-    if (compute_losses := fit_calibrated_loss(*arguments)) != runner.task.compute_losses:
-        calibrated = compute_mean_gradient(*arguments, compute_losses)
-    return SecretGradient(raw, calibrated, len(indices))
+    gradient = compute_mean_gradient(*arguments, fit_calibrated_loss(*arguments))
+    return SecretGradient(gradient, len(indices))
 
 
 def compute_mean_gradient(
@@ -128,6 +125,7 @@ def fit_calibrated_loss(
 def _fit_scale_and_biases(logits: Tensor, labels: Tensor) -> tuple[float, Tensor]:
     # In these units, each bias has about the curvature of the scale.
     units = (len(labels) / (labels.bincount(minlength=logits.shape[1]) + 1)).sqrt()
+    units *= len(labels) >= logits.shape[1]  # Fewer labels, as of a vocabulary, fit no biases.
     scale, biases = torch.ones((), requires_grad=True), torch.zeros_like(units, requires_grad=True)
     optimizer = torch.optim.LBFGS(
         [scale, biases], max_iter=_MAX_ITERATION_COUNT, line_search_fn="strong_wolfe"

@@ -16,6 +16,7 @@ from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.protocol.types import BlobReference
 from mirelay.tasks.metric.blob import encode_metric
 from mirelay.tasks.metric.metric import Metric
+from mirelay.validation.steering import measure_steering
 from mirelay.validation.turn_settings import load_turn_settings
 from mirelay.validator.terms import TermsReader
 from mirelay.validator.versions import VersionReader
