@@ -11,7 +11,12 @@ from mirelay.client.errors import FileRefusedError
 from mirelay.client.network_client import NetworkClient
 from mirelay.ledger import lineage
 from mirelay.operator.object_store import ObjectStore
-from mirelay.operator.publishing import PublicFile, describe_segments, describe_weights
+from mirelay.operator.publishing import (
+    PublicFile,
+    describe_blob,
+    describe_segments,
+    describe_weights,
+)
 from mirelay.protocol.records import Version
 
 _logger = logging.getLogger(__name__)
@@ -47,6 +52,11 @@ class ArchiveCopier:
                 self._lost_versions.add(version.version)
 
     async def copy_checkpoint(self, version: Version, *, is_hashed: bool = True) -> None:
+        if version.version == 0:
+            for item in (await self._client.get_genesis()).frozen_blobs or ():
+                await self._copy_file(
+                    describe_blob(self._client, item.blob), _download_file, is_hashed
+                )
         if lineage.is_checkpoint(version):
             file = await describe_weights(self._client, version)
             if await self._copy_file(file, partial(self._fetch_weights, version), is_hashed):

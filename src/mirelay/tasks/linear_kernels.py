@@ -10,6 +10,8 @@ import platform
 import torch
 from torch import Tensor, nn
 
+from mirelay.tasks.widened_tensor import WidenedTensor
+
 # Below this size, the layout conversions cost as much as the faster product saves.
 MIN_WEIGHT_COUNT = 1 << 18
 
@@ -42,6 +44,7 @@ def _apply_linear(module: nn.Linear, input: Tensor) -> Tensor:  # Callers may pa
     # oneDNN's layout supports neither autocast nor second derivatives. A task that needs the
     # latter uses torch's own switch.
     is_enabled = torch.backends.mkldnn.enabled and not torch.is_autocast_enabled("cpu")
+    is_enabled = is_enabled and not isinstance(module.weight, WidenedTensor)
     if is_enabled and is_dense_matrix(input) and input.dtype is torch.float32:
         return nn.Linear.forward(module, input.to_mkldnn()).to_dense()
     return nn.Linear.forward(module, input)

@@ -1,15 +1,25 @@
 """Presents frozen weights that are stored in 16 bits as float32 (journal/frozen-blobs.md)."""
 
-from typing import Any, Self
+import math
+from typing import Any, NoReturn, Self
 
 import torch
 from torch import Tensor
-from torch.utils._pytree import tree_map_only
+from torch.utils._pytree import tree_any_only, tree_map_only
 
 from mirelay.tasks.task import TaskError
 
 _ATEN = torch.ops.aten
 _SELECTING_OPERATORS = (_ATEN.embedding, _ATEN.index, _ATEN.index_select, _ATEN.gather)
+_OUTPUT_DIMENSIONS = {"aten::mm": 1, "mkldnn::_linear_pointwise": 0}  # Of the second operand.
+_MAX_CONVERTED_SIZE = 1 << 22  # A larger copy would not reuse the heap's pages.
+
+
+def _refuse_write(*_: object) -> NoReturn:
+    raise TaskError(
+        "the model would have changed a parameter that has requires_grad=False; "
+        "register it as a buffer"
+    )
 
 
 class WidenedTensor(Tensor):
@@ -19,6 +29,7 @@ class WidenedTensor(Tensor):
     """
 
     stored: Tensor
+    data: Any = property(Tensor.detach, _refuse_write)
     __torch_function__ = torch._C._disabled_torch_function_impl  # type: ignore[assignment]
 
     def __new__(cls, stored: Tensor) -> Self:
@@ -39,11 +50,10 @@ class WidenedTensor(Tensor):
         cls, func: Any, types: Any, args: Any = (), kwargs: dict[str, Any] | None = None
     ) -> Any:
         kwargs = kwargs or {}
-        if func._schema.is_mutable and isinstance(kwargs.get("out", args[0]), cls):
-            raise TaskError(
-                f"the model would have changed a parameter that has requires_grad=False with "
-                f"{func}; register it as a buffer"
-            )
+        if func._schema.is_mutable and tree_any_only(
+            cls, lambda _: True, kwargs.get("out", args[0])
+        ):
+            _refuse_write()
         if isinstance(args[0], cls):
             stored = args[0].stored
             if func.is_view and func is not _ATEN.view.dtype:
@@ -52,5 +62,22 @@ class WidenedTensor(Tensor):
                 return func(stored, *args[1:], **kwargs).float()
             if func is _ATEN._to_copy.default and kwargs == {"dtype": stored.dtype}:
                 return stored.detach()  # As under autocast, which then converts nothing.
+        dimension = _OUTPUT_DIMENSIONS.get(func.name())
+        if (
+            dimension is not None
+            and isinstance(args[1], cls)
+            and args[1].numel() > _MAX_CONVERTED_SIZE
+        ):
+            return _multiply_blocks(func, dimension, *args)
         args, kwargs = tree_map_only(cls, lambda tensor: tensor.stored.float(), (args, kwargs))
         return func(*args, **kwargs)
+
+
+def _multiply_blocks(
+    func: Any, dimension: int, input: Tensor, weight: WidenedTensor, *options: Any
+) -> Tensor:
+    """`options` is empty, or starts with the bias."""
+    blocks = weight.stored.chunk(math.ceil(weight.numel() / _MAX_CONVERTED_SIZE), dimension)
+    block_options = options and (None, *options[1:])
+    output = torch.cat([func(input, block.float(), *block_options) for block in blocks], dim=-1)
+    return output if not options or options[0] is None else output.add_(options[0])
