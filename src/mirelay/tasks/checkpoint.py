@@ -121,9 +121,17 @@ def _create_weights(
 
 def _convert_tensor(spec: TensorSpec, tensor: Tensor) -> Array:
     """A frozen matrix keeps its original precision, even if a library has converted it."""
+    is_narrowable = spec.role is TensorRole.FROZEN and spec.dtype == "float32" and tensor.ndim > 1
+    if is_narrowable and tensor.dtype in (torch.bfloat16, torch.float16):
+        return convert_tensor(tensor.clone())
     array = convert_tensor(tensor.to(getattr(torch, spec.dtype), copy=True))
-    is_narrowable = spec.role is TensorRole.FROZEN and spec.dtype == "float32" and array.ndim > 1
     return narrow_tensor(array) if is_narrowable else array
+
+
+def _is_finite(tensor: Tensor) -> bool:
+    """The extremes propagate NaN, and need no temporary of the tensor's size."""
+    is_trivial = not (tensor.numel() and tensor.is_floating_point())
+    return is_trivial or all(value.isfinite() for value in tensor.aminmax())
 
 
 def _list_present_names(spec: TensorSpec, tensors: Mapping[str, Tensor]) -> list[str]:
@@ -139,7 +147,7 @@ def _list_problems(specs: Sequence[TensorSpec], tensors: Mapping[str, Tensor]) -
             problems.append(f"{spec.name} is missing")
         elif (shape := tuple(tensors[names[0]].shape)) != spec.shape:
             problems.append(f"{names[0]} has shape {shape}, expected {spec.shape}")
-        elif not tensors[names[0]].isfinite().all():
+        elif not _is_finite(tensors[names[0]]):
             problems.append(f"{names[0]} contains NaN or infinity")
         elif not all(tensors[name].equal(tensors[names[0]]) for name in names[1:]):
             problems.append(f"{' and '.join(names)} differ, but the model ties them")
