@@ -133,9 +133,9 @@ async def export_model(
     return result
 
 
-async def _write_mean(
-    synchronizer: WeightsSynchronizer, path: Path, version: int, version_count: int
-) -> ModelExport:
+async def average_versions(
+    synchronizer: WeightsSynchronizer, version: int, version_count: int
+) -> tuple[Weights, tuple[int, ...]]:
     lineage = await synchronizer.get_lineage(version, version_count)
     versions = tuple(record.version for record in reversed(lineage))
     loop = asyncio.get_running_loop()
@@ -154,7 +154,13 @@ async def _write_mean(
                     f"head alone with `--version {version}`. Cause: {error}"
                 ) from error
 
-    weights = await asyncio.to_thread(average_weights, iterate_weights())
+    return await asyncio.to_thread(average_weights, iterate_weights()), versions
+
+
+async def _write_mean(
+    synchronizer: WeightsSynchronizer, path: Path, version: int, version_count: int
+) -> ModelExport:
+    weights, versions = await average_versions(synchronizer, version, version_count)
     async with _open_export(path) as file:
         await asyncio.to_thread(write_weights, weights, file)
     weights_hash = await asyncio.to_thread(weights.compute_hash)
