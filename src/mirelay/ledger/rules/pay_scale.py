@@ -1,0 +1,75 @@
+"""Derives the reward of each score from the recent ones, in integers (journal/pay-formula.md)."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from mirelay.protocol.pay import LEVEL_MICROS, MAX_LEVEL, PayOutlook
+from mirelay.protocol.types import MICROS_PER_UNIT
+
+PAY_HISTORY_LENGTH = 64
+
+# Shares of `max_reward`.
+_MEAN_SHARE_MICROS, _MIN_SHARE_MICROS = 220_000, 50_000
+# The probability of each level for a delta that is independent of the secret examples. Its slope
+# in standard errors is at best standard normal. Higher levels are negligible.
+_NOISE_MICROS = (539_828, 185_919, 138_587, 80_867, 36_935, 13_203, 3694, 808, 138, 19, 2)
+_MAX_NOISE_PERCENT = 18  # Of the recent turns' mean reward.
+# The exponent and the highest unpaid level. Each shape pays noise less than the preceding one.
+_EVEN_SHAPES = ((2, 0), (3, 0))
+_UNEVEN_SHAPES = ((4, 0), (4, 1), (4, 2), (4, 3), (4, 4))
+_SUSPENDED_SHAPE = (4, 8)
+
+_MIN_HISTORY_LENGTH = 8
+_MEASURABLE_LEVEL = 5
+_MAX_MEDIAN_WITHOUT_THRESHOLD = 3
+_EXAMPLE_COUNT_STEP, _MAX_EXAMPLE_FACTOR = 1024, 64
+
+
+class PayScale(NamedTuple):
+    shares_micros: list[int]  # Of `max_reward`, by level.
+    shape: tuple[int, int]
+    mean_level_micros: int
+
+    def compute_reward(self, max_reward: int, score_micros: int) -> int:
+        return max_reward * self.shares_micros[_get_level(score_micros)] // MICROS_PER_UNIT
+
+    def create_outlook(self, example_count: int) -> PayOutlook | None:
+        """A level's excess over that of noise grows with the square root of `example_count`."""
+        if self.shape in _EVEN_SHAPES:
+            return None
+        noise = sum(level * item for level, item in enumerate(_NOISE_MICROS))
+        target, excess = _MEASURABLE_LEVEL * MICROS_PER_UNIT - noise, self.mean_level_micros - noise
+        count = example_count * target**2 // max(excess, 1) ** 2
+        count = min(max(count, 2 * example_count), _MAX_EXAMPLE_FACTOR * example_count)
+        return PayOutlook(
+            self.shape == _SUSPENDED_SHAPE, example_count, count + -count % _EXAMPLE_COUNT_STEP
+        )
+
+
+def derive_pay_scale(recent_scores_micros: Sequence[int]) -> PayScale:
+    """Select the first shape under which noise earns at most `_MAX_NOISE_PERCENT`."""
+    levels = sorted(map(_get_level, recent_scores_micros[-PAY_HISTORY_LENGTH:]))
+    levels += [max([_MEASURABLE_LEVEL, *levels])] * (_MIN_HISTORY_LENGTH - len(levels))
+    # While scores are high, a delta that is derived from public versions reaches a share of them.
+    min_threshold = (levels[len(levels) // 2] - _MAX_MEDIAN_WITHOUT_THRESHOLD) // 2
+    for shape in (*_EVEN_SHAPES, *_UNEVEN_SHAPES, _SUSPENDED_SHAPE):
+        shares = _compute_shares(levels, shape[0], max(shape[1], min_threshold))
+        noise = sum(item * shares[level] for level, item in enumerate(_NOISE_MICROS))
+        mean = MICROS_PER_UNIT * sum(shares[level] for level in levels) // len(levels)
+        if 100 * noise <= _MAX_NOISE_PERCENT * mean:
+            break
+    return PayScale(shares, shape, MICROS_PER_UNIT * sum(levels) // len(levels))
+
+
+def _compute_shares(levels: Sequence[int], exponent: int, threshold: int) -> list[int]:
+    total = sum(level**exponent for level in levels if level > threshold) or 1
+    shares = (
+        _MEAN_SHARE_MICROS * len(levels) * level**exponent // total
+        for level in range(threshold + 1, MAX_LEVEL)
+    )
+    clipped = (min(max(item, _MIN_SHARE_MICROS), MICROS_PER_UNIT) for item in shares)
+    return [*[0] * (threshold + 1), *clipped, MICROS_PER_UNIT]
+
+
+def _get_level(score_micros: int) -> int:
+    return min(score_micros // LEVEL_MICROS, MAX_LEVEL)

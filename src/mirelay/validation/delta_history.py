@@ -1,0 +1,116 @@
+"""Stores secret sketches of every version's delta, so that none is paid twice."""
+
+import heapq
+import math
+import sqlite3
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from mirelay.tasks.metric.metric import Metric
+from mirelay.weights.model_weights import FloatArray
+
+RECENT_VERSION_COUNT = 16
+MAX_UNDONE_COUNT = 256
+
+_SKETCH_SIZE = 16384
+_SIGNATURE_BIT_COUNT = 512
+_PARAMETERS_PER_DIRECTION = 16  # A longer basis would span every delta of a very small model.
+_SCHEMA = """
+    PRAGMA journal_mode = WAL;
+    PRAGMA synchronous = NORMAL;
+    CREATE TABLE IF NOT EXISTS deltas (
+        version INTEGER PRIMARY KEY, weights_hash, is_undone, signature, direction
+    );
+    CREATE INDEX IF NOT EXISTS signatures ON deltas (is_undone, version, signature);
+"""
+
+
+class Sketch(NamedTuple):
+    whitened: FloatArray
+    """Inner products of these vectors estimate those of the metric."""
+    signature: bytes
+    """The signs of random projections. They depend neither on the metric nor on the scale."""
+
+
+class DeltaHistory:
+    """`seed` must be secret, because a small change can cancel a known projection.
+
+    Calls must not overlap. If `path` is a file, the memory does not grow with the versions.
+    """
+
+    def __init__(self, parameter_count: int, seed: int, path: Path | str = ":memory:") -> None:
+        self._signs = 2 * np.random.default_rng(seed).integers(0, 2, parameter_count, np.int8) - 1
+        self._database = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
+        self._database.executescript(_SCHEMA)
+
+    def close(self) -> None:
+        self._database.close()
+
+    def project_vector(self, vector: FloatArray, size: int = _SKETCH_SIZE) -> FloatArray:
+        """Return a count sketch, which is exact for a vector of at most `size` elements."""
+        size, signed = min(size, len(vector)), vector * self._signs
+        remainder = len(vector) % size
+        result: FloatArray = signed[remainder:].reshape(-1, size).sum(axis=0)
+        result[:remainder] += signed[:remainder]
+        return result
+
+    def create_sketch(self, metric: Metric, delta: FloatArray) -> Sketch:
+        signature = np.packbits(self.project_vector(delta, _SIGNATURE_BIT_COUNT) > 0).tobytes()
+        return Sketch(self.project_vector(metric.multiply_vector(delta, 0.5).numpy()), signature)
+
+    def add_sketch(self, version: int, sketch: Sketch, weights_hash: str = "") -> None:
+        direction = sketch.whitened / (np.linalg.norm(sketch.whitened) or 1)
+        self._database.execute(
+            "INSERT INTO deltas VALUES (?, ?, 0, ?, ?)",
+            (version, weights_hash, sketch.signature, direction.astype(np.float16).tobytes()),
+        )
+
+    def mark_undone(self, first_version: int, last_version: int) -> None:
+        """An undone delta keeps its pay, and it can improve the model again at any later time."""
+        self._database.execute(
+            "UPDATE deltas SET is_undone = 1 WHERE version BETWEEN ? AND ?",
+            (first_version, last_version),
+        )
+
+    def find_last_version(self) -> tuple[int, str] | None:
+        """Return the highest version and its `weights_hash`."""
+        query = "SELECT version, weights_hash FROM deltas ORDER BY version DESC LIMIT 1"
+        row: tuple[int, str] | None = self._database.execute(query).fetchone()
+        return row
+
+    def delete_version(self, version: int) -> None:
+        self._database.execute("DELETE FROM deltas WHERE version = ?", (version,))
+
+    def estimate_max_cosine(self, sketch: Sketch, parent_version: int) -> float:
+        """Return the largest absolute Euclidean cosine with the delta of any earlier version."""
+        nearest = self._find_nearest(sketch, parent_version, 1, is_undone_only=False)
+        return math.cos(math.pi * nearest[0][0]) if nearest else 0.0
+
+    def load_basis(self, sketch: Sketch, parent_version: int) -> FloatArray:
+        """Return unit rows for the latest deltas, and for the undone ones nearest to `sketch`."""
+        max_count = len(self._signs) // _PARAMETERS_PER_DIRECTION
+        undone_count = min(MAX_UNDONE_COUNT, max_count)
+        undone = self._find_nearest(sketch, parent_version, undone_count, is_undone_only=True)
+        recent = range(parent_version, 0, -1)[: min(RECENT_VERSION_COUNT, max_count)]
+        versions = [*recent, *(version for _, version in undone)]
+        query = f"SELECT direction FROM deltas WHERE version IN ({','.join('?' * len(versions))})"
+        data = b"".join(row[0] for row in self._database.execute(query, versions))
+        return np.frombuffer(data, np.float16).astype(np.float32).reshape(-1, len(sketch.whitened))
+
+    def _find_nearest(
+        self, sketch: Sketch, parent_version: int, count: int, *, is_undone_only: bool
+    ) -> list[tuple[float, int]]:
+        """Return each version's angle to `sketch` or to its negation, as a share of pi."""
+        signature = int.from_bytes(sketch.signature)
+        bit_count = min(_SIGNATURE_BIT_COUNT, len(self._signs))
+        rows = self._database.execute(
+            "SELECT signature, version FROM deltas WHERE is_undone IN (?, 1) AND version <= ?",
+            (is_undone_only, parent_version),
+        )
+        angles = (
+            ((signature ^ int.from_bytes(other)).bit_count() / bit_count, version)
+            for other, version in rows
+        )
+        return heapq.nsmallest(count, ((min(item, 1 - item), version) for item, version in angles))
