@@ -20,6 +20,7 @@ _PARAMETERS_PER_DIRECTION = 16  # A longer basis would span every delta of a ver
 _SCHEMA = """
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = NORMAL;
+    CREATE TABLE IF NOT EXISTS seeds (id INTEGER PRIMARY KEY, seed);
     CREATE TABLE IF NOT EXISTS deltas (
         version INTEGER PRIMARY KEY, weights_hash, is_undone, signature, direction
     );
@@ -37,34 +38,39 @@ class Sketch(NamedTuple):
 class DeltaHistory:
     """`seed` must be secret, because a small change can cancel a known projection.
 
-    Calls must not overlap. If `path` is a file, the memory does not grow with the versions.
+    An existing file keeps its seed. With a file, the memory does not grow with the versions.
     """
 
     def __init__(self, parameter_count: int, seed: int, path: Path | str = ":memory:") -> None:
-        self._signs = 2 * np.random.default_rng(seed).integers(0, 2, parameter_count, np.int8) - 1
         self._database = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
         self._database.executescript(_SCHEMA)
+        self._database.execute("INSERT OR IGNORE INTO seeds VALUES (0, ?)", (seed,))
+        (seed,) = self._database.execute("SELECT seed FROM seeds").fetchone()
+        self._signs = 2 * np.random.default_rng(seed).integers(0, 2, parameter_count, np.int8) - 1
+        self._gradient: tuple[Metric, FloatArray, FloatArray] | None = None
 
     def close(self) -> None:
         self._database.close()
 
-    def project_vector(self, vector: FloatArray, size: int = _SKETCH_SIZE) -> FloatArray:
-        """Return a count sketch, which is exact for a vector of at most `size` elements."""
-        size, signed = min(size, len(vector)), vector * self._signs
-        remainder = len(vector) % size
-        result: FloatArray = signed[remainder:].reshape(-1, size).sum(axis=0)
-        result[:remainder] += signed[:remainder]
-        return result
-
     def create_sketch(self, metric: Metric, delta: FloatArray) -> Sketch:
-        signature = np.packbits(self.project_vector(delta, _SIGNATURE_BIT_COUNT) > 0).tobytes()
-        return Sketch(self.project_vector(metric.multiply_vector(delta, 0.5).numpy()), signature)
+        signature = np.packbits(self._project_vector(delta, _SIGNATURE_BIT_COUNT) > 0).tobytes()
+        return Sketch(self._project_vector(metric.multiply_vector(delta, 0.5).numpy()), signature)
 
-    def add_sketch(self, version: int, sketch: Sketch, weights_hash: str = "") -> None:
-        direction = sketch.whitened / (np.linalg.norm(sketch.whitened) or 1)
+    def project_gradient(self, metric: Metric, gradient: FloatArray) -> FloatArray:
+        """Return a vector whose product with `Sketch.whitened` estimates that with the delta."""
+        cached = self._gradient
+        if not (cached and cached[0] is metric and cached[1] is gradient):
+            whitened = metric.multiply_vector(gradient, -0.5).numpy()
+            cached = self._gradient = metric, gradient, self._project_vector(whitened)
+        return cached[2]
+
+    def add_sketch(
+        self, version: int, sketch: Sketch, weights_hash: str = "", *, is_undone: bool = False
+    ) -> None:
+        direction = (sketch.whitened / (np.linalg.norm(sketch.whitened) or 1)).astype(np.float16)
         self._database.execute(
-            "INSERT INTO deltas VALUES (?, ?, 0, ?, ?)",
-            (version, weights_hash, sketch.signature, direction.astype(np.float16).tobytes()),
+            "INSERT OR REPLACE INTO deltas VALUES (?, ?, ?, ?, ?)",
+            (version, weights_hash, is_undone, sketch.signature, direction.tobytes()),
         )
 
     def mark_undone(self, first_version: int, last_version: int) -> None:
@@ -114,3 +120,11 @@ class DeltaHistory:
             for other, version in rows
         )
         return heapq.nsmallest(count, ((min(item, 1 - item), version) for item, version in angles))
+
+    def _project_vector(self, vector: FloatArray, size: int = _SKETCH_SIZE) -> FloatArray:
+        """Return a count sketch, which is exact for a vector of at most `size` elements."""
+        size, signed = min(size, len(vector)), vector * self._signs
+        remainder = len(vector) % size
+        result: FloatArray = signed[remainder:].reshape(-1, size).sum(axis=0)
+        result[:remainder] += signed[:remainder]
+        return result

@@ -74,7 +74,7 @@ def measure_turn(
     gram = basis @ basis.T + _RIDGE * np.eye(len(basis))
     repeated = np.linalg.solve(gram, basis @ sketch.whitened) @ basis
     repeated_norm = float(np.linalg.norm(repeated))
-    whitened = history.project_vector(metric.multiply_vector(gradient.calibrated, -0.5).numpy())
+    whitened = history.project_gradient(metric, gradient.calibrated)
     collision_rate = 1 / len(whitened) - 1 / len(delta)
 
     indices = generator.permutation(len(secret_data))[:_FORWARD_EXAMPLE_COUNT]
