@@ -100,8 +100,6 @@ class Auditor:
                 np.subtract(child.parameters, parent.parameters, out=delta)
             if record.restored_version is not None:
                 history.mark_undone(record.restored_version + 1, record.version)
-            if record.inverted_version:
-                history.mark_undone(record.inverted_version, record.inverted_version)
             sketch, is_undone = history.create_sketch(metric, delta), record.turn_id is None
             history.add_sketch(record.version, sketch, record.weights_hash, is_undone=is_undone)
 

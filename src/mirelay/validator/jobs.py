@@ -12,24 +12,22 @@ from mirelay.protocol.evaluations import create_evaluation
 from mirelay.protocol.reasons import Reason
 from mirelay.protocol.records import Evaluation, Turn
 from mirelay.protocol.subjects import compute_subject_hash
-from mirelay.protocol.types import T, to_micros
+from mirelay.protocol.types import T
 from mirelay.tasks.quality import measure_quality
-from mirelay.tasks.recipe import RecipeSettings
 from mirelay.tasks.task import EvidenceError
-from mirelay.validation.calibration import Calibration, adapt_calibration, decode_calibration
-from mirelay.validation.output_cache import (
-    MAX_STACK_LENGTH,
-    select_evaluation_indices,
-)
 from mirelay.validation.public_checks import measure_delta
-from mirelay.validation.score import score_turn
-from mirelay.validation.turn_settings import load_turn_settings
+from mirelay.validation.public_limits import GateLimits
+from mirelay.validation.secret_sample import select_evaluation_indices
+from mirelay.validator.audits import Auditor
 from mirelay.validator.evidence import BondWaivers, judge_evidence
 from mirelay.validator.findings import convert_attack_rates, convert_error, convert_finding
-from mirelay.validator.following import ChainFollower
-from mirelay.validator.terms import TermsReader
+from mirelay.validator.gradients import GradientCache
+from mirelay.validator.terms import Terms, TermsReader
 from mirelay.validator.versions import VersionReader
 from mirelay.validator.worker import Worker
+from mirelay.weights.model_weights import Weights
+
+_MAX_GRADIENT_INTERVAL_COUNT = 2  # An older gradient lowers honest scores.
 
 
 class JobRunner:
@@ -39,28 +37,24 @@ class JobRunner:
         self,
         client: NetworkClient,
         worker: Worker,
-        gate_worker: Worker,
         reader: VersionReader,
         terms: TermsReader,
-        follower: ChainFollower,
+        gradients: GradientCache,
+        auditor: Auditor,
     ) -> None:
         self.worker = worker
-        self._gate_worker = gate_worker
         self._client = client
         self._reader = reader
         self._terms = terms
-        self._follower = follower
+        self._gradients = gradients
+        self._auditor = auditor
         self._waivers = BondWaivers()
 
     async def run_job(self, job: Job) -> commands.ValidatorRequest:
         turn, subject_hash = job.turn, compute_subject_hash(job.turn, job.challenge)
         match job.kind:
             case JobKind.AUDIT:
-                _, calibration = await self._fetch_settings(
-                    turn.recipe_revision, turn.parent_version
-                )
-                score = await self._score_turn(turn, calibration)
-                return commands.ReportAudit(turn.turn_id, subject_hash, to_micros(score))
+                return await self._audit_turn(turn)
             case JobKind.CHALLENGE:
                 challenge = _require_field(job.challenge, "challenge")
                 result = await self._test_harm(job)
@@ -77,39 +71,9 @@ class JobRunner:
             case _:
                 raise InvalidResponseError(f"The job has the unexpected kind {job.kind}.")
 
-    async def _fetch_settings(
-        self, revision: int | None, parent_version: int
-    ) -> tuple[RecipeSettings, Calibration]:
-        record = await self._client.get_recipe(revision)
-        recipe, _ = load_turn_settings(self.worker.runner.task, record)
-        calibration = decode_calibration(record.calibration_json)
-        return recipe, adapt_calibration(calibration, recipe, parent_version)
-
-    async def _score_turn(self, turn: Turn, calibration: Calibration) -> float:
-        """Run in the gate's thread to reuse its outputs, and yield to a gate after any batch.
-
-        After a start, a revert or a rotation, this also evaluates the missing ancestors.
-        """
-        worker, may_run = self._gate_worker, self.worker.may_run
-        version = _require_field(turn.version, "version")
-        lineage = await self._reader.list_lineage(version, MAX_STACK_LENGTH + 1)
-        if await self._follower.repeats_undone_turns(turn, calibration, lineage[-1], self._reader):
-            return 0.0
-        if await self._follower.repeats_ancestors(turn, calibration, lineage[-1]):
-            return 0.0
-        hashes = [record.weights_hash for record in lineage]  # A turn can restore an ancestor.
-        versions = {record.weights_hash: record.version for record in lineage}
-        while True:
-            cache = worker.cache  # A gate may replace it.
-            missing_hash = await worker.run_function(cache.find_missing_hash, calibration, versions)
-            if missing_hash is None:
-                return await worker.run_function(score_turn, cache, calibration, hashes)
-            weights = await self._reader.get_weights(versions[missing_hash], missing_hash)
-            await self.worker.run_function(may_run.wait)
-            await worker.run_function(cache.add_version, calibration, weights, may_run.is_set)
-
-    async def _test_harm(self, job: Job) -> tuple[bool, Reason]:
-        worker, turn = self.worker, job.turn
+    async def _prepare_turn(self, turn: Turn) -> tuple[Terms, GateLimits, Weights, Weights]:
+        """Select the worker's backend, and return the turn's terms, limits, parent and child."""
+        worker = self.worker
         terms = await self._terms.fetch_terms(turn)
         _, parent = await self._reader.get_weights(turn.parent_version, turn.parent_hash)
         _, child = await self._reader.get_weights(
@@ -118,6 +82,21 @@ class JobRunner:
         )
         _, limits = terms.load_settings(worker.runner.task, turn.parent_version)
         await worker.run_function(worker.select_backend, parent, limits)
+        return terms, limits, parent, child
+
+    async def _audit_turn(self, turn: Turn) -> commands.ReportAudit:
+        worker, version = self.worker, turn.parent_version
+        terms, limits, parent, child = await self._prepare_turn(turn)
+        gradient = await self._gradients.find_gradient(
+            worker, version, _MAX_GRADIENT_INTERVAL_COUNT
+        ) or await self._gradients.refresh_gradient(worker, version)
+        return await self._auditor.audit_turn(
+            turn, worker, (parent, child), limits, terms.metric, gradient
+        )
+
+    async def _test_harm(self, job: Job) -> tuple[bool, Reason]:
+        worker = self.worker
+        terms, limits, parent, child = await self._prepare_turn(job.turn)
         if not (text := _require_field(job.challenge, "challenge").evidence):
             delta = await worker.run_function(measure_delta, terms.metric, parent, child)
             finding = await worker.run_function(

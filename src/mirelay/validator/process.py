@@ -9,9 +9,6 @@ from contextlib import ExitStack, asynccontextmanager
 from pathlib import Path
 from typing import NoReturn, Protocol
 
-import numpy as np
-from blake3 import blake3
-
 from mirelay.client.calls import Observer
 from mirelay.client.concurrency import run_until_first_exit
 from mirelay.client.errors import (
@@ -34,19 +31,18 @@ from mirelay.storage.files import lock_directory
 from mirelay.storage.keys import load_key
 from mirelay.tasks.heap import retain_freed_memory
 from mirelay.tasks.task import TaskError
-from mirelay.validation.copies import CopyDetector
+from mirelay.validator.audits import Auditor
 from mirelay.validator.connection import (
     create_validator_client,
     has_learned_urls,
     store_restored_urls,
 )
 from mirelay.validator.findings import describe_verdict
-from mirelay.validator.following import ChainFollower
 from mirelay.validator.gates import GateRunner
 from mirelay.validator.gradients import GradientCache
 from mirelay.validator.health import ValidatorHealth, check_disk
-from mirelay.validator.history import HistoryReader
 from mirelay.validator.jobs import JobRunner
+from mirelay.validator.lost_versions import LostVersions
 from mirelay.validator.secret_data import has_rotated_data
 from mirelay.validator.segments import SegmentPrefetcher
 from mirelay.validator.steering import SteeringRunner
@@ -54,6 +50,7 @@ from mirelay.validator.terms import TermsReader
 from mirelay.validator.usage import UsageRecorder
 from mirelay.validator.versions import RecentWeights, VersionReader
 from mirelay.validator.worker import Worker
+from mirelay.weights.model_weights import Weights
 
 _HEAD_POLL_INTERVAL_S = 2.0  # A gate replays the versions since the last poll itself.
 _LEASE_RENEWAL_S = 1.0
@@ -112,8 +109,6 @@ async def run_validator(config: ValidatorConfig, observer: Observer | None = Non
 
 
 class _Validator:
-    _follower: ChainFollower  # `serve_network` sets it.
-
     def __init__(
         self,
         config: ValidatorConfig,
@@ -129,7 +124,13 @@ class _Validator:
         self._workers = workers
         self._gate_worker, self._review_worker, self._steering_worker = workers
         self._recent = RecentWeights(genesis.weights.size_bytes)
-        self._history = HistoryReader(client)
+        self._lost_versions = LostVersions(client)
+        self._auditor = Auditor(
+            client,
+            self._create_reader("history-weights"),
+            self._lost_versions,
+            self._directory / "deltas.sqlite",
+        )
         self._head_reader = self._create_reader("weights", updates_recent=True)
         self._segments = SegmentPrefetcher(client, self._directory / "uploads")
         self._gated_version = 0  # What this validator's latest gate would have appended.
@@ -146,11 +147,10 @@ class _Validator:
         await self._wait_for_secret(review_worker)
         client, segments = self._client, self._segments
         review_reader = self._create_reader("review-weights")
-        follower = self._follower = self._create_follower()
         terms = TermsReader(client, self._directory / "metrics", gate_worker.runner.manifest)
         gradients = GradientCache(self._create_reader("anchor-weights"))
         gates = GateRunner(gate_worker, self._head_reader, terms, segments, gradients)
-        reviews = JobRunner(client, review_worker, gate_worker, review_reader, terms, follower)
+        reviews = JobRunner(client, review_worker, review_reader, terms, gradients, self._auditor)
         steering_reader = self._create_reader("steering-weights")
         steering = SteeringRunner(client, self._key, self._steering_worker, steering_reader, terms)
         await self._wait_for_secret(steering.worker)
@@ -164,6 +164,7 @@ class _Validator:
             await run_until_first_exit(
                 self._follow_head(),
                 self._prefetch_terms(terms),
+                self._record_deltas(terms),
                 self._refresh_gradients(gradients),
                 self._prefetch_segments(),
                 self._serve_jobs(gates, _GATE_KINDS, usage),
@@ -174,13 +175,13 @@ class _Validator:
             await segments.discard_segments()
 
     def _create_reader(self, directory_name: str, *, updates_recent: bool = False) -> VersionReader:
-        directory, lost_versions = self._directory / directory_name, self._history.lost_versions
+        directory, lost_versions = self._directory / directory_name, self._lost_versions
         return VersionReader(
             self._client, directory, self._recent, lost_versions, updates_recent=updates_recent
         )
 
     async def _wait_for_secret(self, worker: Worker) -> None:
-        """Load the dataset that the ledger commits to, also where `worker` runs its audits."""
+        """Load the dataset that the ledger commits to, for `worker` and for gates."""
         client, logged_message = self._client, ""
         while True:
             async with _suppress_transient_error("Loading the secret dataset"):
@@ -199,30 +200,24 @@ class _Validator:
                         _logger.error("Taking no jobs: %s", error)
                 await asyncio.sleep(_RETRY_DELAY_S)
 
-    def _create_follower(self) -> ChainFollower:
-        """The secret coordinates follow from the key, so a restart changes no cosine."""
-        seed = blake3(self._key.seed, derive_key_context="mirelay copy detector").digest()
-        parameter_count = self._gate_worker.runner.manifest.parameter_count
-        detector = CopyDetector(parameter_count, np.random.default_rng(int.from_bytes(seed)))
-        reader = self._create_reader("history-weights")
-        return ChainFollower(self._history, self._head_reader, reader, detector)
-
     async def _prepare_gates(self, runner: GateRunner) -> None:
         _logger.info("Replaying the recent versions.")
         while True:
             async with self._recover_from_failure("Replaying the recent versions", runner.worker):
-                await self._follower.advance_to((await self._client.get_head()).version)
-                head = await self._client.get_head()  # Other validators have advanced it meanwhile.
-                await self._follower.advance_to(head.version)
-                _, weights = await self._head_reader.get_weights(head.version, head.weights_hash)
-                return await runner.prepare_worker(head.version, weights)
+                await self._load_head()
+                # Other validators have advanced the head meanwhile.
+                return await runner.prepare_worker(*await self._load_head())
+
+    async def _load_head(self) -> tuple[int, Weights]:
+        head = await self._client.get_head()
+        _, weights = await self._head_reader.get_weights(head.version, head.weights_hash)
+        return head.version, weights
 
     async def _follow_head(self) -> NoReturn:
         """Stay near the head, so that this validator can take over the gates at once."""
         while True:
             async with _suppress_transient_error("Following the head"):
-                version = (await self._client.get_head()).version
-                await self._follower.advance_to(version)
+                version, _ = await self._load_head()
                 if version > self._gated_version:
                     self._is_gating.clear()
                 await asyncio.sleep(_HEAD_POLL_INTERVAL_S)
@@ -231,6 +226,13 @@ class _Validator:
         while True:
             async with _suppress_transient_error("Prefetching the metric"):
                 await terms.fetch_terms()
+                await asyncio.sleep(_HEAD_POLL_INTERVAL_S)
+
+    async def _record_deltas(self, terms: TermsReader) -> NoReturn:
+        while True:
+            async with _suppress_transient_error("Recording the versions' deltas"):
+                version = (await self._client.get_head()).version
+                await self._auditor.record_versions(version, (await terms.fetch_terms()).metric)
                 await asyncio.sleep(_HEAD_POLL_INTERVAL_S)
 
     async def _refresh_gradients(self, gradients: GradientCache) -> NoReturn:
@@ -255,9 +257,11 @@ class _Validator:
         while True:
             async with self._recover_from_failure("Processing a job", worker):
                 await self._health.wait_until_healthy()
+                skipped_kind = JobKind.AUDIT if self._auditor.is_replaying else None
                 try:
                     job = await self._client.poll_job(
-                        secret_data_hash=worker.secret_data_hash, kinds=kinds
+                        secret_data_hash=worker.secret_data_hash,
+                        kinds=tuple(kind for kind in kinds if kind is not skipped_kind),
                     )
                 except RequestError as error:
                     if error.code is not ErrorCode.SECRET_OUTDATED:

@@ -1,4 +1,4 @@
-"""A thread that evaluates the model. A validator has one for gates and audits, and one more."""
+"""A thread that evaluates the model. A validator has one each for gates, reviews and steering."""
 
 import asyncio
 import threading
@@ -18,8 +18,6 @@ from mirelay.tasks.pinning import load_pinned_task
 from mirelay.tasks.runner import Losses, ModelRunner
 from mirelay.tasks.task import Batch, Dataset, Indices, Task
 from mirelay.tasks.threads import limit_default_threads
-from mirelay.validation.copies import CopyDetector
-from mirelay.validation.output_cache import OutputCache
 from mirelay.validation.public_limits import GateLimits
 from mirelay.validation.secret_checks import SecretChecker
 from mirelay.validation.secret_sample import select_evaluation_indices
@@ -71,7 +69,6 @@ class Worker:
 
     runner: PausableRunner
     secret_data: Dataset
-    cache: OutputCache
     checker: SecretChecker
 
     def __init__(
@@ -122,18 +119,14 @@ class Worker:
         previous_backend, self._delta_norm = self.runner.evaluation_backend, delta_norm
         select_evaluation_backend(self.runner, weights, self.secret_data, delta_norm=delta_norm)
         if self.runner.evaluation_backend != previous_backend:
-            self._clear_outputs()  # The outputs of two backends differ by more than a small delta.
+            self._reset_checker()  # The losses of two backends differ by more than a small delta.
 
     def copy_backend(self, other: "Worker") -> None:
         """Call it before the first evaluation."""
         self.runner.evaluation_backend = other.runner.evaluation_backend
         self._delta_norm = other._delta_norm
 
-    def set_copy_detector(self, detector: CopyDetector) -> None:
-        self.cache.copy_detector = detector
-
     async def load_secret(self, secret_data_hash: str) -> None:
-        """Switch to that dataset, with an empty cache of outputs."""
         await self.run_function(self._load_secret, secret_data_hash)
 
     def _load_secret(self, secret_data_hash: str) -> None:
@@ -148,15 +141,8 @@ class Worker:
         self.secret_data = load_secret_data(task, config.secret_data, secret_data_hash)
         if is_first:
             self.runner = PausableRunner(task, self.may_run, self._record_step)
-            self.cache = OutputCache(self.runner, self.secret_data)
-        self._clear_outputs()
+        self._reset_checker()
         self.secret_data_hash = secret_data_hash
 
-    def _clear_outputs(self) -> None:
-        cache = OutputCache(self.runner, self.secret_data)
-        cache.copy_detector, cache.forward_count = (
-            self.cache.copy_detector,
-            self.cache.forward_count,
-        )
-        self.cache = cache
+    def _reset_checker(self) -> None:
         self.checker = SecretChecker(self.runner, self.secret_data, np.random.default_rng())

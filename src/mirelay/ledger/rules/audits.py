@@ -1,7 +1,6 @@
 """The score of an accepted turn, and the reward that follows from it."""
 
-from mirelay.ledger.rules.pay_history import list_score_samples
-from mirelay.ledger.rules.rewards import compute_reward
+from mirelay.ledger.rules.pay_history import compute_reward
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol import commands, events
 from mirelay.protocol.errors import ErrorCode, RequestError
@@ -17,11 +16,6 @@ def report_audit(
     require_subject(report.subject_hash, turn)
     if turn.audit is not None:
         raise RequestError(ErrorCode.STATE_CONFLICT, f"Turn {turn.turn_id} is already audited.")
-    terms, score = state.get_terms(turn), report.score_micros
-    balanced, latest, overall = (
-        compute_reward(terms, sample, score) for sample in list_score_samples(state, turn)
-    )
-    # Many accounts with few turns can fill the balanced sample, but not the other two.
-    reward = min(balanced, max(latest, overall))
-    audit = Audit(validator_index, reward, report.score_micros)
+    reward = compute_reward(state, turn, report.score_micros)
+    audit = Audit(validator_index, reward, report.score_micros, report.example_count)
     return [events.TurnAudited(turn.turn_id, audit)]
