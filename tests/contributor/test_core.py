@@ -10,7 +10,7 @@ from mirelay.contributor.core import ContributorCore
 from mirelay.contributor.pacing import MIN_BYTE_SHARE, MIN_STEP_COUNT, TurnBudget
 from mirelay.contributor.submission import EncodedTurn, SelfCheckError
 from mirelay.contributor.turn_machine import StopMode
-from mirelay.protocol.api import PresenceReply, QueueState, SlotState
+from mirelay.protocol.api import DRAW_SIZE, PresenceReply, QueueState, SlotState
 from mirelay.protocol.commands import WithdrawalCause
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.records import Turn
@@ -250,3 +250,21 @@ def test_stop_waits_for_the_end_of_a_call_and_withdraws_from_its_assignment():
     assert (device.create_presence().weights_hash, device.core.is_finished) == (None, False)
     device.receive_reply(QueueState.ASSIGNED, turn=TURN)
     assert device.find_effect(effects.Withdraw).cause is WithdrawalCause.STOPPED
+
+
+def test_frozen_layers_are_computed_between_the_draw_and_the_turn():
+    device = Device()
+    device.core.has_frozen_layers = True
+    for position, device.core.is_available in ((DRAW_SIZE, True), (0, False), (0, True)):
+        assert device.find_effect(effects.FillCache) is None
+        device.receive_reply(QueueState.WAITING, position=position)
+        device.run_effects()
+    device.finish_effect(effects.FillCache, True)
+    assert device.core.create_presence("device", 1).weights_hash is None
+
+    device.receive_reply(QueueState.CALLED, 1)
+    device.run_effects()  # The running batch delays neither the download nor the announcement.
+    assert device.core.create_presence("device", 2).weights_hash == "hash"
+    device.receive_head(1)
+    device.finish_effect(effects.FillCache, True)
+    assert device.find_effect(effects.FillCache) is None

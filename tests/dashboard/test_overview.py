@@ -42,7 +42,8 @@ def test_losses_follow_the_lineage_through_reverts_and_overturned_turns(seed):
 
 def test_evaluations_are_rare_coarse_and_never_repeated():
     assert sum(map(is_evaluated_version, range(1, 50_001))) == 78
-    assert create_evaluation(16, 8, 1.2345, 0.6789) == Evaluation(16, 8, 1_200_000, 68)
+    assert create_evaluation(16, 8, 1.2345, 0.6789) == Evaluation(16, 8, 1_230_000, 68)
+    assert create_evaluation(0, 1, 1, None, 1.234).word_error_percent == 123
     assert create_evaluation(16, 8, math.nan, math.nan) == Evaluation(16, 8, None, None)
     driver = LedgerDriver.create_funded()
     for _ in range(5):

@@ -27,7 +27,8 @@ def write_numbers(path, numbers):
 
 async def test_tokenizer_reaches_contributor_validator_and_export(tmp_path, monkeypatch, capsys):
     # Signal handlers require the main thread, which runs the network.
-    monkeypatch.setattr("mirelay.cli.model.run_command", asyncio.run)
+    for name in ("model", "model_comparison"):
+        monkeypatch.setattr(f"mirelay.cli.{name}.run_command", asyncio.run)
     (data_path := tmp_path / "conversations").mkdir()
     write_numbers(data_path / "good.jsonl", range(2, 4096, 16))
     write_records(data_path / "bad.jsonl", create_conversation("Hi"))
@@ -61,5 +62,21 @@ async def test_tokenizer_reaches_contributor_validator_and_export(tmp_path, monk
                 *("model", "export", "--invite", encode_invite(network.operator.invite)),
                 *("-o", tmp_path / "weights", "--model-directory", tmp_path / "export"),
             )
+            comparison = await asyncio.to_thread(
+                run_mirelay_json,
+                "model",
+                "run",
+                "7",
+                "--invite",
+                encode_invite(network.operator.invite),
+            )
     generator = import_library("transformers").pipeline("text-generation", str(tmp_path / "export"))
     assert generator.tokenizer.chat_template == TEMPLATE
+    (output,) = generator(
+        [{"role": "user", "content": "7"}],
+        do_sample=False,
+        max_new_tokens=128,
+        eos_token_id=[256, 257, 258],
+    )
+    expected = output["generated_text"][-1]["content"].strip()
+    assert (comparison["version"], comparison["exported_output"]) == (1, expected)

@@ -5,9 +5,12 @@ import wave
 
 import numpy as np
 import tokenizers
+import torch
+from torch.nn import functional
 
 from mirelay.tasks.chat import conversion as chat_conversion
 from mirelay.tasks.checkpoint import load_checkpoint
+from mirelay.tasks.model_state import bind_weights
 from mirelay.tasks.pretrained.export import export_model
 from mirelay.tasks.pretrained.sources import ModelSource
 from mirelay.tasks.random_state import GlobalRandomState
@@ -68,7 +71,7 @@ def save_chat_model(directory, model_type="llama", template=TEMPLATE, **fields):
     return directory
 
 
-def save_speech_model(directory):
+def save_speech_model(directory, decoder_layer_count=1):
     transformers = import_library("transformers")
     tokenizer = transformers.WhisperTokenizer(BYTE_VOCABULARY | {"<|endoftext|>": 256}, [])
     tokenizer.add_special_tokens({"extra_special_tokens": WHISPER_TOKENS})
@@ -85,6 +88,7 @@ def save_speech_model(directory):
         **{f"{part}_{key}": size for part in ("encoder", "decoder") for key, size in sizes.items()},
         **token_ids,
     )
+    config.decoder_layers = config.decoder_attention_heads = decoder_layer_count
     with GlobalRandomState(0).activate():
         model = transformers.WhisperForConditionalGeneration(config)
         model.proj_out.weight.data[256].normal_(0, 0.2)  # As the padding token, it starts at zero.
@@ -118,6 +122,31 @@ def train_weights(runner, weights, dataset, step_count, learning_rate=0.03):
         for _ in range(step_count):
             session.run_step()
         return session.take_snapshot()
+
+
+def predict_text(runner, weights, user_input):
+    task = runner.task
+    return runner.map_batches(weights, [task.load_input(str(user_input))], task.predict_text)[0]
+
+
+def check_gradients(runner, weights, dataset, original, create_inputs):
+    """Compare one partly cached batch with `original`, which runs one example at a time."""
+    indices, expected = np.arange(len(dataset)), []
+    for batch in map(dataset.load_batch, indices[:, None]):
+        logits = original(**create_inputs(batch)).logits[:, :-1][batch["is_target"][:, 1:]]
+        expected.append(
+            functional.cross_entropy(logits, batch["tokens"][batch["is_target"]].long())
+        )
+    sum(expected).backward()
+    runner.compute_losses(weights, dataset, indices[::2])
+    assert runner.task.prefix_cache.byte_count > 0
+    with bind_weights(model := runner.task.create_model(), weights):
+        losses = runner.task.compute_losses(model, dataset.load_batch(indices), None)
+        losses.sum().backward()
+    torch.testing.assert_close(losses, torch.stack(expected), rtol=1e-4, atol=0)
+    for name in weights.manifest.parameter_slices:
+        gradients = (item.get_parameter(name).grad for item in (model, original))
+        torch.testing.assert_close(*gradients, rtol=1e-3, atol=1e-4)
 
 
 def export_weights(runner, weights, directory):

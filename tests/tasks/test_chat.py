@@ -6,14 +6,18 @@ import numpy as np
 import pytest
 import safetensors.torch
 
+from mirelay.tasks.chat import packing
+from mirelay.tasks.quality import measure_quality
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.task import TaskError
 from tests.tasks.backbone_models import import_library
 from tests.tasks.sequence_models import (
     TEMPLATE,
+    check_gradients,
     create_conversation,
     export_weights,
     import_task,
+    predict_text,
     read_examples,
     save_chat_model,
     train_weights,
@@ -137,7 +141,8 @@ def test_plain_text_is_trained_whole_without_private_files(task, tmp_path):
 )
 def test_export_generates_the_trained_reply_and_stops(tmp_path, model_fields, options):
     runner, weights, dataset = import_chat(tmp_path, model_fields, **options)
-    path = export_weights(runner, train_weights(runner, weights, dataset, 50), tmp_path / "export")
+    trained = train_weights(runner, weights, dataset, 50)
+    path = export_weights(runner, trained, tmp_path / "export")
     transformers = import_library("transformers")
     tokenizer = transformers.AutoTokenizer.from_pretrained(path)
     inputs = tokenizer.apply_chat_template(
@@ -147,6 +152,32 @@ def test_export_generates_the_trained_reply_and_stops(tmp_path, model_fields, op
     example = runner.task.load_dataset(write_records(tmp_path / "a.jsonl", RECORDS[0]))
     expected = example.load_batch(np.arange(1))["tokens"]
     assert model.generate(**inputs, max_new_tokens=20).tolist() == expected.tolist()
+    assert predict_text(runner, trained, "Hi") == "Yes"
+    assert measure_quality(runner, trained, example, np.arange(1))[1] == {"accuracy": 1}
+    loss, metrics = measure_quality(runner, weights, example, np.arange(1))
+    assert loss == pytest.approx(runner.compute_mean_loss(weights, example))
+    assert metrics["accuracy"] < 1
+
+
+@pytest.mark.parametrize("prompt", [" ", "x" * 64, "\udc80"])
+def test_unusable_prompt_is_refused(task, prompt):
+    with pytest.raises(TaskError, match="prompt"):
+        task.load_input(prompt)
+
+
+@pytest.mark.parametrize("model_type", [*packing._PACKABLE_MODEL_TYPES, "gemma2"])
+def test_packed_gradients_equal_those_of_transformers(tmp_path, monkeypatch, model_type):
+    monkeypatch.setattr(packing, "_MAX_PACKED_TOKEN_COUNT", 200)
+    fields = {"model_type": model_type, "sliding_window": 4 if model_type == "gemma2" else None}
+    runner, weights, _ = import_chat(tmp_path, fields)
+    records = [*RECORDS, *(create_conversation("Hi", "Yes" * count) for count in (2, 9, 30))]
+    dataset = runner.task.load_dataset(write_records(tmp_path / "a.jsonl", *records))
+    original = import_library("transformers").AutoModelForCausalLM.from_pretrained(
+        tmp_path / "model"
+    )
+    check_gradients(
+        runner, weights, dataset, original, lambda batch: {"input_ids": batch["tokens"].long()}
+    )
 
 
 @pytest.mark.parametrize(

@@ -5,13 +5,15 @@ import numpy as np
 import pytest
 
 from mirelay.cli.network.text import _format_quality
-from mirelay.operator.initial_training import InitialTrainer
+from mirelay.operator.genesis.training import InitialTrainer
 from mirelay.tasks.speech.audio import decode_audio
 from mirelay.tasks.task import TaskError
 from tests.tasks.backbone_models import import_library
 from tests.tasks.sequence_models import (
+    check_gradients,
     export_weights,
     import_task,
+    predict_text,
     read_examples,
     save_speech_model,
     train_weights,
@@ -21,9 +23,9 @@ from tests.tasks.sequence_models import (
 PROMPT = "<|startoftranscript|><|de|><|transcribe|><|notimestamps|>"
 
 
-def import_speech(directory, **options):
+def import_speech(directory, decoder_layer_count=1, **options):
     write_tone(directory / "training/a.wav").with_suffix(".txt").write_text("Ab c.")
-    model_directory = save_speech_model(directory / "model")
+    model_directory = save_speech_model(directory / "model", decoder_layer_count)
     runner, weights = import_task("speech", model_directory, directory / "training", **options)
     return runner, weights, runner.task.load_dataset(directory / "training")
 
@@ -142,6 +144,7 @@ def test_export_transcribes_as_the_word_error_rate_says(tmp_path, options):
     assert measure_error_rate(initial, dataset) >= 1
     weights = train_weights(runner, initial, dataset, 80, learning_rate=0.01)
     assert measure_error_rate(weights, dataset) == 0
+    assert predict_text(runner, weights, tmp_path / "training/a.wav") == "Ab c."
     (tmp_path / "training/a.txt").write_text("AB, x C y")
     assert measure_error_rate(weights, runner.task.load_dataset(tmp_path / "training")) == 0.5
 
@@ -170,6 +173,28 @@ def test_cached_encoder_gives_equal_weights(tmp_path):
     expected = train_weights(runner, weights, dataset, 2)
     runner.task._encode_audio = None  # The second step has filled the cache.
     assert train_weights(runner, weights, dataset, 2).compute_hash() == expected.compute_hash()
+
+
+@pytest.mark.parametrize("text", ["Short", "More tokens than a head has dimensions"])
+def test_gradients_equal_those_of_transformers(tmp_path, text):
+    write_tone(tmp_path / "training/b.wav", 900, seconds=1).with_suffix(".txt").write_text(text)
+    runner, weights, dataset = import_speech(tmp_path, decoder_layer_count=2, language="de")
+    transformers = import_library("transformers")
+    original = transformers.AutoModelForSpeechSeq2Seq.from_pretrained(tmp_path / "model")
+
+    def create_inputs(batch):
+        extractor, samples = transformers.WhisperFeatureExtractor(), batch["samples"][0] / 32768
+        features = extractor(samples.numpy(), sampling_rate=16_000, return_tensors="pt")
+        return dict(features, decoder_input_ids=batch["tokens"].long())
+
+    check_gradients(runner, weights, dataset, original, create_inputs)
+
+
+def test_unusable_recording_is_refused_as_an_input(task, tmp_path):
+    write_tone(tmp_path / "long.wav", seconds=31)
+    for name, reason in (("long.wav", "longer than 30 s"), ("missing.wav", "No such file")):
+        with pytest.raises(TaskError, match=reason):
+            task.load_input(str(tmp_path / name))
 
 
 def test_unknown_language_is_refused(tmp_path):

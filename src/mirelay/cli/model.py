@@ -16,6 +16,7 @@ from mirelay.cli.client_options import (
     invite_option,
 )
 from mirelay.cli.common import exclusive_json_option, print_result, run_command
+from mirelay.cli.model_comparison import count_export_versions, run_model
 from mirelay.client.exports import ModelExport, export_model
 from mirelay.client.task_files import fetch_task
 from mirelay.contributor.state import StateDirectory
@@ -25,12 +26,11 @@ from mirelay.protocol.types import MAX_INTEGER
 from mirelay.storage.directories import stage_directory
 from mirelay.storage.files import is_special_file, write_output
 from mirelay.tasks.photos.model_code import generate_model_code
-from mirelay.tasks.recipe import RecipeSettings, decode_recipe
 
 
-@click.group()
+@click.group(commands=[run_model])
 def model() -> None:
-    """Export the model."""
+    """Export or try the model."""
 
 
 @model.command("export", params=[create_output_option("model.safetensors")])
@@ -97,9 +97,7 @@ def export_weights(
                 return await export_model(client, output, version)
             head = await client.get_head()
             evaluation = (await client.get_status()).evaluation
-            recipe_json = (await client.get_recipe()).recipe_json
-            recipe = decode_recipe(recipe_json) if recipe_json else RecipeSettings(optimizer="task")
-            version_count = recipe.count_export_versions(head.version)
+            version_count = await count_export_versions(client, head.version)
             export = await export_model(client, output, head.version, version_count)
             return msgspec.structs.replace(export, evaluation=evaluation)
 

@@ -1,11 +1,14 @@
 """When the held-out metrics are published, and how coarsely (journal/published-metrics.md)."""
 
+from msgspec import UNSET
+
 from mirelay.protocol.records import Evaluation
 from mirelay.protocol.types import MAX_INTEGER, MICROS_PER_UNIT, to_micros
 
 _MIN_INTERVAL = 16
 _EARLY_VERSIONS = (4, 8)
 _SIGNIFICANT_BIT_COUNT = 4
+_MAX_WORD_ERROR_RATE = 1000  # Insertions can raise it above 1.
 
 
 def is_evaluated_version(version: int) -> bool:
@@ -15,20 +18,30 @@ def is_evaluated_version(version: int) -> bool:
 
 
 def create_evaluation(
-    version: int, version_count: int, loss: float, accuracy: float | None
+    version: int,
+    version_count: int,
+    loss: float,
+    accuracy: float | None = None,
+    word_error_rate: float | None = None,
 ) -> Evaluation:
-    """Round `loss` to two significant digits, and `accuracy` to a whole percentage."""
+    """Round `loss` to three significant digits, and the rates to whole percentages."""
     is_representable = abs(loss) < MAX_INTEGER / MICROS_PER_UNIT / 2
     return Evaluation(
         version,
         version_count,
-        to_micros(float(f"{loss:.2g}")) if is_representable else None,
+        to_micros(float(f"{loss:.3g}")) if is_representable else None,
         round(100 * accuracy) if accuracy is not None and 0 <= accuracy <= 1 else None,
+        round(100 * word_error_rate)
+        if word_error_rate is not None and 0 <= word_error_rate <= _MAX_WORD_ERROR_RATE
+        else UNSET,
     )
 
 
 def describe_evaluation(evaluation: Evaluation) -> str:
-    loss_micros, percent = evaluation.loss_micros, evaluation.accuracy_percent
-    loss = "not finite" if loss_micros is None else f"{loss_micros / MICROS_PER_UNIT:g}"
-    accuracy = "" if percent is None else f", accuracy {percent}%"
-    return f"held-out loss {loss}{accuracy}, as exported at version {evaluation.version}"
+    loss_micros = evaluation.loss_micros
+    text = "not finite" if loss_micros is None else f"{loss_micros / MICROS_PER_UNIT:g}"
+    if evaluation.accuracy_percent is not None:
+        text += f", accuracy {evaluation.accuracy_percent}%"
+    if evaluation.word_error_percent is not UNSET:
+        text += f", word error rate {evaluation.word_error_percent}%"
+    return f"held-out loss {text}, as exported at version {evaluation.version}"

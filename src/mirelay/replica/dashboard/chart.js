@@ -5,6 +5,7 @@ const MARGIN = { top: 10, bottom: 24 };
 const INTERVAL_COUNT = 2;
 const METRICS = [
   { name: "Accuracy", field: "accuracy_percent", divisor: 1, minRange: 2, unit: "%" },
+  { name: "Word error rate", field: "word_error_percent", divisor: 1, minRange: 2, unit: "%" },
   { name: "Loss", field: "loss_micros", divisor: 1e6, minRange: 0.004, unit: "" },
 ];
 
@@ -45,7 +46,7 @@ function createCurve(points, { name, field, divisor, minRange, unit }) {
 
 export function createChart(evaluations) {
   const children = METRICS.flatMap((metric) => {
-    const points = evaluations.filter((point) => point[metric.field] !== null);
+    const points = evaluations.filter((point) => point[metric.field] != null);
     return points.length < 2 ? [] : [createNote(metric.name), createCurve(points, metric)];
   });
   return children.length ? children : [createNote("The curve appears once two versions are evaluated.")];

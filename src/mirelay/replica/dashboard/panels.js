@@ -91,9 +91,11 @@ export function createFigures({ status }) {
   const point = status.evaluation;
   const suffix = point ? ` at v${point.version}` : "";
   const accuracy = point?.accuracy_percent;
+  const errorRate = point?.word_error_percent;
   const figures = {
     Version: formatNumber(status.version),
     ...(accuracy == null ? {} : { [`Held-out accuracy${suffix}`]: `${accuracy}%` }),
+    ...(errorRate == null ? {} : { [`Word error rate${suffix}`]: `${errorRate}%` }),
     [`Held-out loss${suffix}`]: point?.loss_micros == null ? "–" : String(point.loss_micros / 1e6),
     "In the queue": formatNumber(status.ticket_count),
     Accounts: formatNumber(status.account_count),

@@ -3,6 +3,7 @@
 import functools
 import itertools
 from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager
 from typing import Any
 
 import numpy as np
@@ -84,6 +85,15 @@ def enable_packing(model: Any) -> None:
     if config.model_type in _PACKABLE_MODEL_TYPES and not getattr(config, "sliding_window", None):
         import_extra("transformers").AttentionInterface.register(_ATTENTION_NAME, _apply_attention)
         model.set_attn_implementation(_ATTENTION_NAME)
+
+
+@contextmanager
+def disable_packing(model: Any) -> Iterator[None]:
+    with ExitStack() as stack:
+        if _is_packing_enabled(model):
+            model.set_attn_implementation("sdpa")
+            stack.callback(enable_packing, model)
+        yield
 
 
 def iterate_groups(model: nn.Module, lengths: Sequence[int]) -> Iterator[slice]:

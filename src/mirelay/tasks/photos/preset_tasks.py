@@ -16,6 +16,7 @@ from mirelay.tasks.classification import (
 )
 from mirelay.tasks.photos.augmentation import augment_photos
 from mirelay.tasks.photos.dataset import LabelledPhotoDataset, load_photos, write_pack
+from mirelay.tasks.photos.decoding import SkipReason, create_thumbnail, decode_thumbnail
 from mirelay.tasks.photos.format1_selection import load_format1_photos
 from mirelay.tasks.photos.format2_selection import load_format2_photos
 from mirelay.tasks.photos.models import MaskedAutoencoder, PhotoClassifier, compute_masked_errors
@@ -32,6 +33,7 @@ from mirelay.tasks.task import (
 )
 
 _SIDE_PER_MAX_SHIFT = 16
+_SHOWN_CLASS_COUNT = 3
 _BATCH_SIZE = 32
 _EPOCH_COUNT = 6
 _MAX_NARROW_WIDTH = 384  # A wider model has no memory for larger batches or for distillation.
@@ -160,6 +162,17 @@ class PhotoClassTask(_PhotoTask):
 
     def augment_batch(self, batch: Batch, generator: Generator, is_strong: bool) -> Batch:
         return {**batch, "images": augment_photos(batch["images"], generator, is_strong)}
+
+    def load_input(self, user_input: str) -> Batch:
+        thumbnail = create_thumbnail(Path(user_input), self._preset.image_size)
+        if isinstance(thumbnail, SkipReason):
+            raise TaskError(f"Cannot use the photo {user_input}: {thumbnail}.")
+        return {"images": torch.tensor(decode_thumbnail(thumbnail))[None]}
+
+    def predict_text(self, model: nn.Module, batch: Batch) -> str:
+        probabilities = self.compute_logits(model, batch)[0].float().softmax(dim=0).tolist()
+        pairs = sorted(zip(probabilities, self.class_names, strict=True), reverse=True)
+        return "\n".join(f"{value:4.0%} {name}" for value, name in pairs[:_SHOWN_CLASS_COUNT])
 
     def flip_labels(self, dataset: Dataset) -> Dataset:
         if not isinstance(dataset, LabelledPhotoDataset):

@@ -73,7 +73,7 @@ def write_verified_checkpoint(
     expected = []
     for batch in map(dataset.load_batch, indices[:, None]):  # One example needs no padding.
         logits = compute_original_logits(batch)[:, :-1][batch["is_target"][:, 1:]]
-        expected.append(compute_cross_entropy(logits, batch["tokens"], batch["is_target"]).mean())
+        expected.append(compute_cross_entropy(logits, batch["tokens"][batch["is_target"]]).mean())
     actual = task.compute_losses(model, dataset.load_batch(indices), torch.Generator())
     cause = f"The task {task.name!r} does not support its architecture or configuration."
     check_equal_outputs(actual, torch.stack(expected), task.backbone.name, cause)

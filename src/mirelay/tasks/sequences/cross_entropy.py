@@ -14,10 +14,10 @@ def pad_row(row: Tensor, multiple: int = 16) -> Tensor:
     return functional.pad(row, (0, -row.shape[-1] % multiple))
 
 
-def compute_cross_entropy(target_logits: Tensor, tokens: Tensor, is_target: Tensor) -> Tensor:
+def compute_cross_entropy(target_logits: Tensor, targets: Tensor) -> Tensor:
     """`target_logits` has a row for each target, and may end with further rows."""
-    count = int(is_target.sum())
-    targets = functional.pad(tokens[is_target].long(), (0, len(target_logits) - count))
+    count = len(targets)
+    targets = functional.pad(targets.long(), (0, len(target_logits) - count))
     if not target_logits.is_cpu:
         return functional.cross_entropy(target_logits.float(), targets, reduction="none")[:count]
     with torch._C.DisableTorchFunction():  # A backend's modes would intercept each block's calls.

@@ -1,0 +1,70 @@
+"""`mirelay model run`: compare version 0 with the exported model on one input."""
+
+import asyncio
+import unicodedata
+
+import click
+import filelock
+import msgspec
+import platformdirs
+
+from mirelay.cli.client_options import create_reading_client, directory_option, invite_option
+from mirelay.cli.common import exclusive_json_option, print_result, run_command
+from mirelay.client.exports import average_versions
+from mirelay.client.network_client import NetworkClient
+from mirelay.client.synchronizer import WeightsSynchronizer
+from mirelay.client.task_files import fetch_task
+from mirelay.contributor.state import StateDirectory
+from mirelay.tasks.recipe import RecipeSettings, decode_recipe
+
+
+class Comparison(msgspec.Struct, frozen=True):
+    version: int
+    initial_output: str
+    exported_output: str
+
+
+@click.command("run")
+@click.argument("user_input", metavar="INPUT")
+@invite_option
+@directory_option
+@exclusive_json_option
+def run_model(
+    user_input: str, invite: str | None, directory: StateDirectory, as_json: bool
+) -> None:
+    """Compare version 0 with the exported model on a prompt, or on a photo's or recording's path.
+
+    INPUT stays on this machine.
+    """
+
+    async def run_comparison() -> Comparison:
+        async with create_reading_client(directory, invite) as client:
+            return await _compare_versions(client, user_input)
+
+    result = run_command(run_comparison())
+    outputs = {0: result.initial_output, result.version: result.exported_output}
+    text = "\n\n".join(f"Version {version}:\n{output}" for version, output in outputs.items())
+    # Strangers trained the model, so its output must not control the terminal.
+    text = "".join(item for item in text if item in "\n\t" or unicodedata.category(item) != "Cc")
+    print_result(result, as_json, text)
+
+
+async def count_export_versions(client: NetworkClient, version: int) -> int:
+    recipe_json = (await client.get_recipe()).recipe_json
+    recipe = decode_recipe(recipe_json) if recipe_json else RecipeSettings(optimizer="task")
+    return recipe.count_export_versions(version)
+
+
+async def _compare_versions(client: NetworkClient, user_input: str) -> Comparison:
+    from mirelay.tasks.prediction import Predictor  # It loads torch.
+
+    directory = platformdirs.user_cache_path("mirelay") / "models" / client.network_id[:16]
+    async with filelock.AsyncFileLock(directory.with_suffix(".lock")):
+        task = await fetch_task(client, directory)
+        predictor = await asyncio.to_thread(Predictor, task, user_input)
+        synchronizer = WeightsSynchronizer(client, directory)
+        version = (await client.get_head()).version
+        initial = await asyncio.to_thread(predictor.run_model, await synchronizer.get_weights(0))
+        version_count = await count_export_versions(client, version)
+        weights, _ = await average_versions(synchronizer, version, version_count)
+        return Comparison(version, initial, await asyncio.to_thread(predictor.run_model, weights))
