@@ -14,6 +14,7 @@ from mirelay.ledger.rules import (
     steering,
     tickets,
     turns,
+    undoing,
     verdicts,
 )
 from mirelay.ledger.state import LedgerState
@@ -116,6 +117,8 @@ def _decide_validator_request(
             return evaluations.report_evaluation(state, request)
         case commands.ReportSteering():
             return steering.report_steering(state, request)
+        case commands.ReportUndo():
+            return undoing.report_undo(state, validator.index, request)
         case _:
             assert_never(request)
 
@@ -151,6 +154,10 @@ def _decide_operator_request(
         case commands.ReplaceMember():
             return administration.replace_member(state, request.member)
         case commands.RevertVersion():
-            return review.revert_version(state, request)
+            return undoing.revert_version(state, request)
+        case commands.UndoVersion():
+            return undoing.undo_version(state, request)
+        case commands.CancelUndo():
+            return undoing.cancel_undo(state, request)
         case _:
             assert_never(request)

@@ -1,6 +1,6 @@
 """The surviving lineage of a version: the turns whose segments its weights consist of.
 
-journal/restores.md has the reasons for undoing a version by appending another.
+journal/undo.md has the reasons for undoing a version by appending another.
 """
 
 from collections.abc import Callable, Iterator
@@ -57,7 +57,7 @@ def is_optional_checkpoint(
     """
     if record.version == archived_count and record.restored_version is None:
         return False
-    if head.version > record.version and get_version(record.version + 1).turn_id is not None:
+    if head.version > record.version and get_version(record.version + 1).segments:
         return False  # A saved version is built on it.
     while head.version > record.version:
         head = get_version(get_base_version(head) or 0)

@@ -62,6 +62,7 @@ def create_network_status(state: LedgerState) -> NetworkStatus:
         open_turns=tuple(state.open_turns),
         books=state.balances.compute_books(),
         cold_start_index=state.cold_start_index,
+        pending_undo=state.next_undo,
         has_excess_refusals=has_excess_refusals(state),
         has_gate_timeouts=_count_gate_timeouts(state) >= _MIN_GATE_TIMEOUT_COUNT,
     )
@@ -95,7 +96,8 @@ def create_ledger_overview(state: LedgerState, lineage: LineageIndex) -> LedgerO
     undone_turn_ids = {
         turn.turn_id
         for turn in (*turns[:_RECENT_TURN_COUNT], *state.open_turns)
-        if turn.version is not None and turn.version not in lineage
+        if turn.version is not None
+        and (turn.version not in lineage or state.list_inverses_of(turn.version))
     }
     status = create_network_status(state)
     accepted = sorted((turn.version, turn.turn_id) for turn in status.open_turns if turn.version)

@@ -69,18 +69,14 @@ def create_version_page(state: LedgerState, version: int) -> pages.VersionPage:
     record = state.versions[version]
     turn = None if record.turn_id is None else create_turn_page(state, record.turn_id)
     revert = None
-    if record.restored_version is not None:
-        revert = state.reverts[_count_reverts(state, version) - 1]
+    if version and turn is None:
+        revert = next(state.iterate_reverts_after(version - 1))
     return pages.VersionPage(record, turn, revert, _find_undoing_revert(state, record))
 
 
-def _count_reverts(state: LedgerState, last_version: int) -> int:
-    return bisect.bisect_right(state.reverts, last_version, key=lambda revert: revert.version)
-
-
 def _find_undoing_revert(state: LedgerState, record: Version) -> Revert | None:
-    """Return the revert that removed the weights of `record` from the lineage, if any."""
-    for revert in state.reverts.iterate_from(_count_reverts(state, record.version)):
-        if revert.restored_version < record.source_version:
+    """Return the restore that removed `record` from the lineage, or else its newest inverse."""
+    for revert in state.iterate_reverts_after(record.version):
+        if revert.restored_version is not None and revert.restored_version < record.source_version:
             return revert
-    return None
+    return next(reversed(state.list_inverses_of(record.version)), None)

@@ -1,6 +1,7 @@
 """The ledger's state. Events are the only thing that changes it."""
 
 import bisect
+from collections.abc import Iterator
 from typing import Self, assert_never
 
 from msgspec import Struct, field
@@ -28,6 +29,7 @@ from mirelay.protocol.records import (
     Ticket,
     Turn,
     TurnState,
+    Undo,
     Version,
     Withdrawal,
 )
@@ -78,6 +80,7 @@ class LedgerState(Struct, kw_only=True):
     _last_submitted_id: int | None = None
     versions: AppendOnlyList[Version] = field(default_factory=AppendOnlyList)
     reverts: AppendOnlyList[Revert] = field(default_factory=AppendOnlyList)
+    pending_undos: dict[int, Undo] = field(default_factory=dict)  # By version.
     public_blob_hashes: Table[str, None] = field(default_factory=Table)
     mirror_urls: tuple[str, ...] = ()
     archive: Archive | None = None
@@ -251,6 +254,28 @@ class LedgerState(Struct, kw_only=True):
         lineage = iterate_lineage(self.versions.__getitem__, self.head.version)
         return next(item.version for item in lineage if item.version <= version) == version
 
+    @property
+    def next_undo(self) -> Undo | None:
+        """The newest goes first, so that each is compared with a parent that has the others."""
+        return self.pending_undos[max(self.pending_undos)] if self.pending_undos else None
+
+    def iterate_reverts_after(self, version: int) -> Iterator[Revert]:
+        start = bisect.bisect_right(self.reverts, version, key=lambda revert: revert.version)
+        return self.reverts.iterate_from(start)
+
+    def list_inverses_after(self, version: int) -> list[tuple[Revert, Undo]]:
+        """Return the inverses in the head's lineage that are later than `version`."""
+        inverses: list[tuple[Revert, Undo]] = []
+        for revert in self.iterate_reverts_after(version):
+            if revert.undo is not None:
+                inverses.append((revert, revert.undo))
+            elif (restored := revert.restored_version) is not None:
+                inverses = [item for item in inverses if item[0].version <= restored]
+        return inverses
+
+    def list_inverses_of(self, version: int) -> list[Revert]:
+        return [item for item, undo in self.list_inverses_after(version) if undo.version == version]
+
     def is_optional_checkpoint(self, record: Version) -> bool:
         get_version = self.versions.__getitem__
         return is_optional_checkpoint(record, self.head, get_version, self.archived_count)
@@ -322,6 +347,10 @@ class LedgerState(Struct, kw_only=True):
                 self._submit_turn(event)
             case events.VersionAccepted():
                 self._append_version(event)
+            case events.UndoRequested():
+                self.pending_undos[event.undo.version] = event.undo
+            case events.UndoCancelled():
+                del self.pending_undos[event.version]
             case events.TurnRefused():
                 self._advance_turn(event.turn_id, event, refusal=event.suspicion)
             case events.TurnDeferred():
@@ -439,7 +468,7 @@ class LedgerState(Struct, kw_only=True):
     def _append_version(self, event: events.VersionAccepted) -> None:
         if (event.parent_version, event.version) != (self.head.version, self.head.version + 1):
             raise LedgerInvariantError(f"{event} is not the child of head {self.head.version}.")
-        submission = None
+        inverse, submission = event.inverse or None, None
         if event.turn_id is not None:
             submission = self.turns[event.turn_id].submission
             self._deferral_ends_ms.pop(self.turns[event.turn_id].account_id, None)
@@ -452,18 +481,27 @@ class LedgerState(Struct, kw_only=True):
                 window_end_ms=event.window_end_ms,
             )
             bisect.insort(self._release_times, (event.window_end_ms, event.turn_id))
+        content = submission or inverse
         self.versions.append(
             Version(
                 version=event.version,
                 parent_version=event.parent_version,
                 weights_hash=event.weights_hash,
                 turn_id=event.turn_id,
-                segments=submission.segments if submission else (),
+                segments=content.segments if content else (),
                 restored_version=event.restored_version,
+                inverted_version=inverse.version if inverse else None,
             )
         )
         self.public_blob_hashes.update((blob.hash, None) for blob in self.head.segments)
-        if (restored := event.restored_version) is not None:
+        if inverse is not None:
+            undo = self.pending_undos.pop(inverse.version)
+            self.reverts.append(
+                Revert(event.version, None, event.explanation, undo, inverse.percent)
+            )
+        elif (restored := event.restored_version) is not None:
+            undos = self.pending_undos.items()
+            self.pending_undos = {version: undo for version, undo in undos if version <= restored}
             self.reverts.append(Revert(event.version, restored, event.explanation))
             self.evaluations = [item for item in self.evaluations if item.version <= restored]
             if (self.unevaluated_version or 0) > restored:

@@ -47,6 +47,7 @@ from mirelay.protocol.commands import (
     AcceptRestore,
     ActivateRules,
     ArchiveVersions,
+    CancelUndo,
     ChangeParameters,
     ChangeRecipe,
     CloseNetwork,
@@ -57,6 +58,7 @@ from mirelay.protocol.commands import (
     SetExcluded,
     SetMirrors,
     SetPaused,
+    UndoVersion,
     Voucher,
 )
 from mirelay.protocol.config_files import ConfigError, check_keys, load_config
@@ -318,6 +320,18 @@ class Operator:
 
     async def close_network(self, explanation: str) -> Receipt:
         return await self._submit_request(CloseNetwork(explanation))
+
+    async def undo_version(
+        self, version: int, explanation: str, *, is_whole: bool = True
+    ) -> Receipt:
+        """Ask the validators to append the inverse of the delta of `version`."""
+        async with self.connect() as client:
+            await require_restorable_weights(client, version - 1)
+            await require_restorable_weights(client, version)
+        return await self._submit_request(UndoVersion(version, explanation, is_whole))
+
+    async def cancel_undo(self, version: int) -> Receipt:
+        return await self._submit_request(CancelUndo(version))
 
     async def revert_version(self, version: int, explanation: str) -> Receipt:
         """Append a version that restores the weights of the parent of `version`."""

@@ -7,7 +7,7 @@ from msgspec import Meta, field
 
 from mirelay.protocol.entries import HeadStatement, StoredEntry
 from mirelay.protocol.network import MIN_CLIENT_VERSION, Member, Parameters
-from mirelay.protocol.records import Archive, Challenge, Evaluation, Ticket, Turn, Version
+from mirelay.protocol.records import Archive, Challenge, Evaluation, Ticket, Turn, Undo, Version
 from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.types import BlobReference, Hash, Identifier, Message, Natural, Positive, Text
 
@@ -103,6 +103,7 @@ class NetworkStatus(Message, frozen=True):
     cold_start_index: int = 0  # The last entry before which entries may have been lost, or 0.
     has_excess_refusals: bool = False  # Under the current recipe.
     has_gate_timeouts: bool = False  # The latest submissions got no verdict in `gate_timeout_ms`.
+    pending_undo: Undo | None = None  # Submissions wait for it.
 
 
 class RecoveryState(StrEnum):
@@ -249,6 +250,13 @@ class JobKind(StrEnum):
     CONFIRMATION = "confirmation"
     EVALUATION = "evaluation"
     STEERING = "steering"
+    UNDO = "undo"
+
+
+class UndoTerms(Message, frozen=True):
+    head: Version
+    min_percent: int
+    max_percent: int  # The share of the delta that the head still contains.
 
 
 class Job(Message, frozen=True):
@@ -259,6 +267,7 @@ class Job(Message, frozen=True):
     # For steering: the ledger's current revisions, which can be later than those of `turn`.
     recipe_revision: int = 0
     steering_revision: int = 0
+    undo: UndoTerms | None = None
 
 
 class JobPoll(Message, frozen=True):

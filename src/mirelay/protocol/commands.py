@@ -163,6 +163,19 @@ class ReportSteering(_Request, frozen=True, tag="report_steering"):
     steering: Steering
 
 
+class ReportUndo(_Request, frozen=True, tag="report_undo"):
+    """The inverse of the turn's delta, on the head. Upload its segments first."""
+
+    turn_id: Natural
+    subject_hash: Hash
+    parent_version: Natural
+    parent_hash: Hash
+    finding: Reason | None = None  # The inverse failed its check, and the next three are absent.
+    percent: Natural = 0
+    segments: Annotated[tuple[BlobReference, ...], Meta(max_length=MAX_SEGMENT_COUNT)] = ()
+    weights_hash: Hash | None = None
+
+
 # Signed by the operator.
 
 
@@ -233,6 +246,20 @@ class RevertVersion(_Request, frozen=True, tag="revert_version"):
     explanation: Text
 
 
+class UndoVersion(_Request, frozen=True, tag="undo_version"):
+    """Let a validator subtract the delta of `version`. Later turns remain, and no credits move."""
+
+    version: Positive
+    explanation: Text
+    is_whole: bool = True
+
+
+class CancelUndo(_Request, frozen=True, tag="cancel_undo"):
+    """Retract an `UndoVersion` that no validator has completed."""
+
+    version: Positive
+
+
 class RotateSecret(_Request, frozen=True, tag="rotate_secret"):
     """Commit to a new secret dataset. Only validators that hold it get further jobs."""
 
@@ -268,12 +295,15 @@ ValidatorRequest = (
     | ReportConfirmation
     | ReportEvaluation
     | ReportSteering
+    | ReportUndo
 )
 OperatorRequest = (
     FundPool
     | SetPaused
     | ReplaceMember
     | RevertVersion
+    | UndoVersion
+    | CancelUndo
     | ChangeParameters
     | ChangeRecipe
     | ActivateRules

@@ -5,6 +5,8 @@ They hold no generated text: an `explanation` field is copied from a signed requ
 
 from typing import Literal
 
+from msgspec import UNSET, UnsetType
+
 from mirelay.protocol.errors import ErrorCode
 from mirelay.protocol.network import Genesis, Member, Parameters, RecipeRecord
 from mirelay.protocol.reasons import Reason, Reasons, describe_reasons
@@ -14,10 +16,12 @@ from mirelay.protocol.records import (
     Challenge,
     Deferral,
     Evaluation,
+    Inverse,
     Outcome,
     PayoutBatch,
     Suspicion,
     Ticket,
+    Undo,
 )
 from mirelay.protocol.steering import Steering
 from mirelay.protocol.types import BlobReference, Message
@@ -172,6 +176,17 @@ class VersionAccepted(ExplainedEvent, frozen=True, tag="version_accepted"):
     window_end_ms: int
     validator_index: int | None = None
     restored_version: int | None = None
+    inverse: Inverse | UnsetType = UNSET
+
+
+class UndoRequested(Message, frozen=True, tag="undo_requested"):
+    """It ends with an inverse of its version, or with a restore of an earlier one."""
+
+    undo: Undo
+
+
+class UndoCancelled(Message, frozen=True, tag="undo_cancelled"):
+    version: int
 
 
 class TurnRefused(Message, frozen=True, tag="turn_refused"):
@@ -269,6 +284,8 @@ Event = (
     | TurnDisrupted
     | TurnSubmitted
     | VersionAccepted
+    | UndoRequested
+    | UndoCancelled
     | TurnRefused
     | TurnDeferred
     | ConfirmationReported

@@ -11,7 +11,7 @@ class LedgerOverview(Message, frozen=True):
     recent_turns: tuple[Turn, ...]  # Newest first.
     rejected_turns: tuple[Turn, ...]  # Recent rejected and overturned turns, newest first.
     evaluations: tuple[Evaluation, ...]  # Of the lineage, oldest first.
-    undone_turn_ids: tuple[int, ...]  # Recent and open turns whose version left the lineage.
+    undone_turn_ids: tuple[int, ...]  # Recent and open turns that were reverted or inverted.
     omitted_turn_count: int = 0  # The accepted turns that `status.open_turns` lacks.
 
 

@@ -38,7 +38,7 @@ class NetworkPage(Message, frozen=True):
 class TurnPage(Message, frozen=True):
     turn: Turn
     receipt: TurnReceipt
-    undone_by: Revert | None  # What removed its version from the lineage.
+    undone_by: Revert | None  # What inverted its version, or removed it from the lineage.
     is_author_excluded: bool
 
 
@@ -50,8 +50,8 @@ class TurnList(Message, frozen=True):
 
 class VersionPage(Message, frozen=True):
     record: Version
-    turn: TurnPage | None  # None for version 0 and for a restore.
-    revert: Revert | None  # Set for a restore.
+    turn: TurnPage | None  # None for version 0, a restore and an inverse.
+    revert: Revert | None  # Set for a restore and an inverse.
     undone_by: Revert | None
 
 

@@ -149,7 +149,7 @@ class Turn(Message, frozen=True):
 
 
 class Version(Message, frozen=True):
-    """Version 0, a parent plus a turn's segments, or a restore of `restored_version`."""
+    """Version 0, a parent plus the segments of a turn or an inverse, or a restore."""
 
     version: int
     parent_version: int | None
@@ -157,6 +157,7 @@ class Version(Message, frozen=True):
     turn_id: int | None = None
     segments: tuple[BlobReference, ...] = ()
     restored_version: int | None = None  # Never itself a restore.
+    inverted_version: int | None = None  # The segments subtract its delta.
 
     @property
     def source_version(self) -> int:
@@ -164,12 +165,30 @@ class Version(Message, frozen=True):
         return self.version if self.restored_version is None else self.restored_version
 
 
-class Revert(Message, frozen=True):
-    """Why `version` restored earlier weights: an operator's request, or an overturned turn."""
+class Undo(Message, frozen=True):
+    """A request to subtract the delta of `version` from the head."""
 
     version: int
-    restored_version: int
+    is_whole: bool  # Otherwise a validator subtracts the share with the lowest secret loss.
+    reason: Reason
+
+
+class Inverse(Message, frozen=True):
+    """Segments that subtract `percent` of the delta of `version`."""
+
+    version: int
+    percent: int
+    segments: tuple[BlobReference, ...]
+
+
+class Revert(Message, frozen=True):
+    """Why `version` is a restore or an inverse: an operator's request, or an overturned turn."""
+
+    version: int
+    restored_version: int | None
     explanation: str
+    undo: Undo | None = None  # This and the next are set for an inverse.
+    percent: int = 0
 
 
 class Archive(Message, frozen=True, omit_defaults=True):

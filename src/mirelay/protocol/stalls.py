@@ -109,8 +109,10 @@ def _check_assignment(status: NetworkStatus, scheduler: SchedulerStatus) -> Iter
     if is_open and pool < parameters.max_reward:
         cause = f"The reward pool has {pool:,} credits, and a turn needs {parameters.max_reward:,}."
         yield Stall("pool_empty", scope, cause)
-    if (is_open or status.open_turns) and not scheduler.has_online_validator:
+    if (is_open or status.open_turns or status.pending_undo) and not scheduler.has_online_validator:
         yield NO_VALIDATOR
+    if undo := status.pending_undo:
+        yield Stall("undo_pending", scope, f"A validator has yet to undo version {undo.version}.")
     if is_open and status.audit_backlog >= parameters.max_audit_backlog:
         cause = (
             f"{status.audit_backlog} accepted turns await their audit, and "

@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from mirelay.ledger.rules.confirmations import can_confirm
 from mirelay.ledger.rules.evaluations import find_unevaluated_turn
 from mirelay.ledger.rules.steering import find_unsteered_turn
+from mirelay.ledger.rules.undoing import find_due_undo
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.api import MAX_WAIT_MS, Job, JobKind
 from mirelay.protocol.errors import ErrorCode, RequestError
@@ -28,6 +29,8 @@ _MAX_CLAIM_COUNT = 3
 # In turn durations. The reference turns of a challenge take up to 8 at the calibrated speed.
 _TRAINING_TIMEOUT_TURN_COUNT = 32
 _ALL_KINDS = tuple(JobKind)
+# An audit stays reserved, because another validator would first have to fill its cache.
+_RESERVATIONS_MS = {JobKind.GATE: GATE_RESERVATION_MS, JobKind.UNDO: 0, JobKind.AUDIT: math.inf}
 
 
 @dataclass(slots=True)
@@ -117,8 +120,7 @@ class JobTable:
         indexes = self.list_online_validators(time_ms) | {validator_index}
         if suspicion := _get_suspicion(job):
             indexes = {item for item in indexes if can_confirm(state, job.turn, suspicion, item)}
-        # An audit stays reserved, because another validator would first have to fill its cache.
-        reservation_ms = {JobKind.GATE: GATE_RESERVATION_MS, JobKind.AUDIT: math.inf}.get(
+        reservation_ms = _RESERVATIONS_MS.get(
             job.kind, state.get_terms(job.turn).gate_timeout_ms // 2
         )
         if time_ms - job_state.changed_ms >= reservation_ms:
@@ -203,11 +205,11 @@ def _get_suspicion(job: Job) -> Suspicion | None:
 def _compute_queue_time_ms(job_state: _JobState, validator_index: int, time_ms: int) -> float:
     """A validator takes the job with the lowest result, so that no kind of review starves another.
 
-    Each version after a challenged turn is lost if the challenge is upheld. So a challenge waits
-    only for earlier audits, and for none after the turn's window.
+    Exports contain a challenged turn until it is overturned. So a challenge waits only for earlier
+    audits, and for none after the turn's window.
     """
     job = job_state.job
-    if job.kind is JobKind.GATE:
+    if job.kind in (JobKind.GATE, JobKind.UNDO):
         return -math.inf
     if job.kind in (JobKind.EVALUATION, JobKind.STEERING):  # The latter has a poll of its own.
         return math.inf
@@ -238,6 +240,9 @@ def _list_jobs(state: LedgerState) -> list[Job]:
         if challenge.support is not None:
             job_id, kind = f"confirmation-{job_id}", JobKind.CONFIRMATION
         jobs.append(Job(job_id, kind, state.turns[turn_id], challenge))
+    if due := find_due_undo(state):
+        job_id = f"undo-{due[0].turn_id}-{state.head.version}-{due[1].min_percent}"
+        jobs.append(Job(job_id, JobKind.UNDO, due[0], undo=due[1]))
     if turn := find_unevaluated_turn(state):
         jobs.append(Job(f"evaluation-{turn.turn_id}", JobKind.EVALUATION, turn))
     if turn := find_unsteered_turn(state):

@@ -97,11 +97,41 @@ async def close_network(operator: Operator, explanation: str) -> Output:
     return describe_receipt("Closed", receipt, advice)
 
 
+@create_operator_command("undo")
+@click.argument("version", type=POSITIVE_INTEGER)
+@click.option(
+    "--partial",
+    "is_partial",
+    is_flag=True,
+    help="Subtract only the share that gives the lowest secret loss. That suits a turn that raised "
+    "the loss, but leaves a backdoor in the model.",
+)
+@explanation_option
+async def undo_version(
+    operator: Operator, version: int, is_partial: bool, explanation: str
+) -> Output:
+    """Subtract the turn of VERSION from the model, and keep all later turns.
+
+    If the result is clearly worse than the parent of VERSION, that parent is restored instead.
+    """
+    receipt = await operator.undo_version(version, explanation, is_whole=not is_partial)
+    advice = "`mirelay network status` shows the undo until a validator has completed it."
+    return describe_receipt(f"Requested the undo of version {version}", receipt, advice)
+
+
+@create_operator_command("cancel-undo")
+@click.argument("version", type=POSITIVE_INTEGER)
+async def cancel_undo(operator: Operator, version: int) -> Output:
+    """Retract an undo of VERSION that no validator has completed."""
+    receipt = await operator.cancel_undo(version)
+    return describe_receipt(f"Cancelled the undo of version {version}", receipt)
+
+
 @create_operator_command("revert")
 @click.argument("version", type=POSITIVE_INTEGER)
 @explanation_option
 async def revert_version(operator: Operator, version: int, explanation: str) -> Output:
-    """Undo VERSION and all later versions, by appending one with the weights of its parent."""
+    """Discard VERSION and all later versions, by appending one with the weights of its parent."""
     receipt = await operator.revert_version(version, explanation)
     return describe_receipt(f"Reverted version {version}", receipt)
 
@@ -125,6 +155,8 @@ COMMANDS = (
     exclude_account,
     readmit_account,
     close_network,
+    undo_version,
+    cancel_undo,
     revert_version,
     accept_restore,
 )

@@ -1,15 +1,16 @@
-"""What can happen to a version after acceptance: audits, challenges and restores."""
+"""What can happen to a version after acceptance: audits and challenges."""
 
 from mirelay.ledger import books
 from mirelay.ledger.rules.credits import require_free_balance
 from mirelay.ledger.rules.eligibility import require_included_account
 from mirelay.ledger.rules.settlement import close_turn
+from mirelay.ledger.rules.undoing import compute_remaining_percent, request_undo
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol import commands, events
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.events import Event
-from mirelay.protocol.reasons import Reason, Reasons, quote_text
-from mirelay.protocol.records import Challenge, Outcome, Suspicion, Turn, TurnState
+from mirelay.protocol.reasons import Reason, Reasons
+from mirelay.protocol.records import Audit, Challenge, Outcome, Suspicion, Turn, TurnState, Undo
 from mirelay.protocol.subjects import require_subject
 
 
@@ -83,21 +84,6 @@ def uphold_challenge(state: LedgerState, challenge: Challenge, findings: Reasons
     ]
 
 
-def revert_version(state: LedgerState, request: commands.RevertVersion) -> list[Event]:
-    if state.closure is not None:
-        raise RequestError(
-            ErrorCode.STATE_CONFLICT,
-            "The network is closed, so its versions are final. `mirelay model export --version` "
-            "exports an earlier one.",
-        )
-    if not state.is_in_lineage(request.version):
-        raise RequestError(
-            ErrorCode.STATE_CONFLICT,
-            f"Version {request.version} is not a turn in the lineage of head {state.head.version}.",
-        )
-    return _restore_version(state, request.version - 1, quote_text(request.explanation))
-
-
 def _overturn_turn(
     state: LedgerState, turn: Turn, reasons: Reasons, winner: Challenge
 ) -> list[Event]:
@@ -107,10 +93,11 @@ def _overturn_turn(
     result += close_turn(
         state, turn, Outcome.OVERTURNED, "challenge_upheld", reasons, forfeited=turn.deposit
     )
-    if turn.version is not None and state.is_in_lineage(turn.version):
-        result += _restore_version(
-            state, turn.parent_version, Reason("turn_overturned", {"turn_id": turn.turn_id})
-        )
+    if turn.version is not None and compute_remaining_percent(state, turn.version):
+        reason = Reason("turn_overturned", {"turn_id": turn.turn_id})
+        # Later turns repair harm, but not a backdoor, which evidence of any challenge may show.
+        has_evidence = any(item.evidence for item in state.get_challenges(turn.turn_id))
+        result += request_undo(state, Undo(turn.version, has_evidence, reason))
     return result
 
 
@@ -124,23 +111,3 @@ def close_challenge(challenge: Challenge, is_upheld: bool | None, reasons: Reaso
             books.get_bond_account(challenge.challenge_id), destination, challenge.bond
         ),
     ]
-
-
-def _restore_version(state: LedgerState, version: int, reason: Reason) -> list[Event]:
-    """Append a version with the weights of `version`. Turns on the old head cannot continue."""
-    restored = state.versions[version]
-    result: list[Event] = [
-        events.VersionAccepted(
-            version=state.head.version + 1,
-            parent_version=state.head.version,
-            weights_hash=restored.weights_hash,
-            turn_id=None,
-            window_end_ms=state.time_ms,
-            reasons=(reason,),
-            restored_version=restored.source_version,
-        )
-    ]
-    for turn in state.pending_turns:
-        reasons = (Reason("parent_reverted", {"version": state.head.version}),)
-        result += close_turn(state, turn, Outcome.VOIDED, "parent_reverted", reasons)
-    return result

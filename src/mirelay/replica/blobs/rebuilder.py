@@ -138,12 +138,12 @@ class VersionRebuilder:
             self.pin_version(base)
             turns: list[TurnFiles] = []
             for item in (base, *reversed(later_versions)):
-                if item is not base and item.turn_id is not None:
+                if item is not base and item.segments:
                     segments = [
                         (blob.hash, downloads.paths.get(blob.hash, self._blobs.get_path(blob.hash)))
                         for blob in item.segments
                     ]
-                    turns.append(TurnFiles(item.turn_id, base.weights_hash, segments))
+                    turns.append(TurnFiles(item.turn_id or 0, base.weights_hash, segments))
                 is_stored = self.checkpoints.get_path(item.weights_hash) is not None
                 if is_kept_checkpoint(state, item) and not is_stored:
                     path = await self._save_weights(state, item, self.checkpoints, path, turns)

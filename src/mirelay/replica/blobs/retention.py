@@ -12,6 +12,7 @@ from mirelay.ledger.tables import AppendOnlyList
 from mirelay.protocol import events
 from mirelay.protocol.entries import GENESIS_INDEX
 from mirelay.protocol.network import Genesis
+from mirelay.protocol.records import Inverse
 from mirelay.replica.blobs.inventory import NamedBlob
 from mirelay.replica.log_entries import iterate_operations
 
@@ -55,6 +56,10 @@ class BlobRetention(msgspec.Struct):
                         raise LedgerInvariantError(f"{event} has segments that no entry names.")
                     for name in names:
                         self.version_names.append(name)
+                case events.VersionAccepted(inverse=Inverse() as inverse):
+                    for blob in inverse.segments:
+                        self.version_names.append(name := NamedBlob(entry.index, blob))
+                        released.remove(name)
                 case events.TurnClosed() | events.TurnDeferred():
                     released += self.submission_names.pop(event.turn_id, ())
                 case events.VersionsArchived():
