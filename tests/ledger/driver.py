@@ -7,6 +7,7 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from mirelay.ledger.machine import Ledger, create_genesis_entry
+from mirelay.ledger.rules.undoing import find_due_undo
 from mirelay.protocol import commands, events
 from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.entries import Proposal, decode_body
@@ -198,6 +199,26 @@ class LedgerDriver:
         challenge_id = self.start_challenge(turn_id, self.add_account())
         return self.report_challenge(challenge_id, is_upheld=True)
 
+    def undo_version(self, version, *, is_whole=True):
+        return self.send(OPERATOR, commands.UndoVersion(version, "", is_whole))
+
+    def create_undo_report(self, **fields):
+        """By default, it subtracts all that remains of the next undo's delta."""
+        head, (turn, terms) = self.state.head, find_due_undo(self.state)
+        report = commands.ReportUndo(
+            turn.turn_id,
+            compute_subject_hash(turn),
+            head.version,
+            head.weights_hash,
+            percent=terms.max_percent,
+            segments=(BlobReference(compute_hash(f"inverse on {head.version}"), 100),),
+            weights_hash=compute_hash(f"version {head.version + 1}"),
+        )
+        return replace(report, **fields)
+
+    def report_undo(self, **fields):
+        return self.send(VALIDATORS[0], self.create_undo_report(**fields))
+
     def report_evaluation(self, version):
         turn_id = self.state.versions[version].turn_id or 0
         evaluation = Evaluation(version, 1, loss_micros=turn_id)
@@ -244,8 +265,8 @@ class LedgerDriver:
         assert get_events(self.report_gate(turn_id), events.VersionAccepted)
         return turn_id
 
-    def start_challenge(self, turn_id, key=CHALLENGER):
-        entry = self.send(key, commands.OpenChallenge(turn_id, max_bond=10 * BOND))
+    def start_challenge(self, turn_id, key=CHALLENGER, evidence=""):
+        entry = self.send(key, commands.OpenChallenge(turn_id, 10 * BOND, evidence))
         (event,) = get_events(entry, events.ChallengeOpened)
         return event.challenge.challenge_id
 

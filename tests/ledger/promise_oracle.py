@@ -31,6 +31,9 @@ class PromiseOracle:
         self.request_ids = set()
         self.weights_hashes = [genesis.weights_hash]
         self.lineages = [()]  # By version: the turns that its weights consist of.
+        self.inverses = [()]  # By version: the turn and the percentage of each that they contain.
+        self.pending_undo_ids = set()
+        self.rate_factor = 1
 
     def check_entry(self, entry):
         assert entry.index == self.last_entry.index + 1
@@ -43,7 +46,9 @@ class PromiseOracle:
             self._check_event(event)
         self._check_closure_transfers(entry)
         self._check_locked_credits()
-        for turn_id in self.lineages[-1]:
+        for turn_id in (
+            {*self.lineages[-1]} - self.pending_undo_ids - dict(self.inverses[-1]).keys()
+        ):
             closure = self.closures.get(turn_id)
             assert closure is None or closure.outcome in (Outcome.PAID, Outcome.VOIDED)
         open_turn_ids = self.acceptances.keys() - self.closures.keys()
@@ -85,7 +90,15 @@ class PromiseOracle:
                 assert event.turn_id not in self.assignments
                 assert event.parent_version == len(self.lineages) - 1
                 self.assignments[event.turn_id] = event
+            case events.UndoRequested(undo=undo):
+                self.pending_undo_ids.add(self.lineages[undo.version][-1])
+            case events.UndoCancelled():
+                self.pending_undo_ids.remove(self.lineages[event.version][-1])
+            case events.SteeringChanged(steering=steering):
+                assert 0.5 <= steering.rate_factor / self.rate_factor <= 2
+                self.rate_factor = steering.rate_factor
             case events.RoleChanged():
+                assert not self.pending_undo_ids
                 assert event.turn_id not in self.holder_parents
                 self.holder_parents[event.turn_id] = event.parent_version
             case events.VersionAccepted():
@@ -104,8 +117,17 @@ class PromiseOracle:
 
     def _check_version(self, event):
         assert (event.version, event.parent_version) == (len(self.lineages), event.version - 1)
-        if event.turn_id is None:
+        inverses = self.inverses[-1]
+        if event.inverse:
+            lineage, turn_id = self.lineages[-1], self.lineages[event.inverse.version][-1]
+            assert turn_id in lineage
+            self.pending_undo_ids.remove(turn_id)
+            inverses += ((turn_id, event.inverse.percent),)
+            assert sum(percent for item, percent in inverses if item == turn_id) <= 100
+        elif event.turn_id is None:
             lineage = self.lineages[event.restored_version]
+            inverses = self.inverses[event.restored_version]
+            self.pending_undo_ids.intersection_update(lineage)
             assert event.weights_hash == self.weights_hashes[event.restored_version]
             assert len(lineage) < len(self.lineages[-1])
             assert lineage == self.lineages[-1][: len(lineage)]
@@ -118,6 +140,7 @@ class PromiseOracle:
             self.acceptances[event.turn_id] = event
             lineage = (*self.lineages[-1], event.turn_id)
         self.lineages.append(lineage)
+        self.inverses.append(inverses)
         self.weights_hashes.append(event.weights_hash)
 
     def _check_closure(self, event):

@@ -16,6 +16,7 @@ from tests.ledger.driver import (
     get_events,
     get_refusal_code,
 )
+from tests.support.findings import HARM
 
 
 class FullPipeline(LedgerDriver):
@@ -89,10 +90,11 @@ def test_member_count_is_bounded(driver):
 def test_restore_under_a_full_pipeline_costs_the_members_nothing(driver, is_overturned):
     driver.finish_turn(1)
     driver.advance_time(900)
-    driver.submit_turn(driver.keys[2], 2)
     if is_overturned:
         driver.overturn_turn(1)
+        driver.report_undo(finding=HARM)
     else:
+        driver.submit_turn(driver.keys[2], 2)
         driver.send(OPERATOR, commands.RevertVersion(1, ""))
     for turn_id in range(2, 6):
         key = driver.keys[turn_id]

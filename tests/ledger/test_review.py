@@ -24,7 +24,7 @@ from tests.ledger.driver import (
     get_events,
     get_refusal_code,
 )
-from tests.support.findings import FULL_SCORE
+from tests.support.findings import FULL_SCORE, HARM
 
 PAID_IN_FULL = (Outcome.PAID, MAX_REWARD, DEPOSIT, 0)
 OVERTURNED = (Outcome.OVERTURNED, 0, 0, DEPOSIT)
@@ -138,10 +138,11 @@ def test_promise_3_overturn_appends_a_version_that_restores_the_parent(driver):
     assert (head.weights_hash, head.segments) == (driver.state.versions[1].weights_hash, ())
 
 
-def test_later_turns_keep_their_pay_and_pending_turns_are_voided(driver):
+def test_failed_inverse_keeps_later_pay_and_voids_pending_turns(driver):
     bad_id, later_id = driver.complete_turn(HOLDER), driver.complete_turn(SUCCESSOR)
     pending_id = driver.start_turn(CHALLENGER)
     driver.overturn_turn(bad_id)
+    driver.report_undo(finding=HARM)
     driver.report_audit(later_id)
     driver.advance_time(WINDOW_MS)
     assert driver.get_settlement(later_id) == PAID_IN_FULL
@@ -152,6 +153,7 @@ def test_later_turns_keep_their_pay_and_pending_turns_are_voided(driver):
 def test_overturning_an_undone_turn_restores_nothing(driver):
     first_id, second_id = driver.complete_turn(HOLDER), driver.complete_turn(SUCCESSOR)
     driver.overturn_turn(first_id)
+    driver.report_undo(finding=HARM)
     driver.complete_turn(CHALLENGER)
     entry = driver.overturn_turn(second_id)
     assert driver.get_settlement(second_id) == OVERTURNED

@@ -15,6 +15,7 @@ from hypothesis.stateful import (
 )
 from msgspec.structs import replace
 
+from mirelay.ledger.rules.undoing import find_due_undo
 from mirelay.ledger.statement import create_statement
 from mirelay.ledger.verification import verify_ledger
 from mirelay.protocol import commands, events
@@ -141,6 +142,8 @@ class LedgerMachine(RuleBasedStateMachine):
         if turn := state.submitted_turn or next(reversed(state.pending_turns), None):
             self.driver.submit_turn(KEYS_BY_ACCOUNT[turn.account_id], turn.turn_id)
             self.driver.report_gate(turn.turn_id, decision)
+        if find_due_undo(state):
+            self.driver.report_undo()
 
     @rule(key=KEYS, challenger=KEYS, is_upheld=st.booleans())
     def review_new_version(self, key, challenger, is_upheld):
@@ -214,6 +217,24 @@ class LedgerMachine(RuleBasedStateMachine):
             if version := self.driver.state.head.version:
                 self.driver.report_evaluation(version)
                 self.driver.report_steering()
+
+    @rule(factor=st.sampled_from([0.4, 0.5, 2, 2.1]))
+    def report_steering(self, factor):
+        rate_factor_micros = int(factor * self.driver.state.steering.rate_factor_micros)
+        self.driver.report_steering(rate_factor_micros=rate_factor_micros)
+
+    @rule(key=KEYS, offset=OFFSETS, is_whole=st.booleans(), is_cancelled=st.booleans())
+    def undo_version(self, key, offset, is_whole, is_cancelled):
+        self.finish_newest_pending_turn(key, GateDecision.ACCEPT)
+        version = max(1, self.driver.state.head.version - offset)
+        self.driver.undo_version(version, is_whole=is_whole)
+        if is_cancelled:
+            self.driver.send(OPERATOR, commands.CancelUndo(version))
+
+    @precondition(lambda machine: find_due_undo(machine.driver.state))
+    @rule(fields=st.sampled_from([{}, {"percent": 50}, {"percent": 75}, {"finding": HARM}]))
+    def report_undo(self, fields):
+        self.driver.report_undo(**fields)
 
     @rule(elapsed_ms=st.sampled_from([1, TURN_TIMEOUT_MS, WINDOW_MS - 1, WINDOW_MS]))
     def advance_time(self, elapsed_ms):

@@ -41,7 +41,10 @@ from tests.contributor.network import EXAMPLES_PER_TURN, Network
 from tests.releases.create_archive import ACCOUNT_NAMES, REPLICA_COUNT, VOUCHER_AMOUNT
 
 ARCHIVE_PATHS = sorted((Path(__file__).parent / "archives").glob("*.tar.xz"))
-UNRELEASED_TAGS = {"turn_deferred", "upgrade_rules"}  # Until the release adds its archive.
+UNRELEASED_TAGS = {  # Until the release adds its archive.
+    *("turn_deferred", "upgrade_rules", "report_steering", "steering_changed"),
+    *("undo_version", "cancel_undo", "report_undo", "undo_requested", "undo_cancelled"),
+}
 
 
 def extract_archive(path, directory):

@@ -21,7 +21,7 @@ from mirelay.client.transfers import (
     get_snapshot_url_path,
 )
 from mirelay.ledger.lineage import CHECKPOINT_INTERVAL, iterate_lineage
-from mirelay.protocol.api import SNAPSHOT_INTERVAL
+from mirelay.protocol.api import NO_TURN_ID, SNAPSHOT_INTERVAL
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.records import Version
 from mirelay.protocol.types import BlobReference
@@ -158,15 +158,13 @@ class WeightsSynchronizer:
             weights = await self._download_snapshot(base)
         for index in reversed(range(base_index)):
             record, parent = lineage[index], lineage[index + 1]
-            if record.turn_id is None:
-                raise InvalidResponseError(f"version {record.version} has no turn_id")
             segments = await self._download_segments(record.version, record.segments, is_mirrored)
             await asyncio.to_thread(
                 apply_segments,
                 weights,
                 segments,
                 parent_hash=parent.weights_hash,
-                turn_id=record.turn_id,
+                turn_id=record.turn_id or NO_TURN_ID,
             )
         target = lineage[0]
         if base_index and (actual := await asyncio.to_thread(weights.compute_hash)) != (

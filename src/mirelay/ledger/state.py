@@ -34,7 +34,6 @@ from mirelay.protocol.records import (
     Withdrawal,
 )
 from mirelay.protocol.steering import Steering
-from mirelay.protocol.types import BlobReference
 
 
 class LedgerState(Struct, kw_only=True):
@@ -135,11 +134,6 @@ class LedgerState(Struct, kw_only=True):
         """The first revision that an open or a future turn has."""
         turn = self.oldest_open_turn
         return turn.steering_revision if turn else self.steering_revision
-
-    def list_required_metrics(self) -> list[BlobReference]:
-        """Return the metrics of open and future turns. Replicas delete all others."""
-        records = self.steering_history.iterate_from(self.min_steering_revision)
-        return list(dict.fromkeys(record.metric for record in records if record.metric))
 
     @property
     def head(self) -> Version:

@@ -25,6 +25,10 @@ _REMEDIES = {
     "max_version": "Raise it with `mirelay network set`, or run `mirelay network close`.",
     "pool_empty": "Run `mirelay network fund AMOUNT`.",
     "no_validator": "Start one. If one runs, check its log and its link to the internal ports.",
+    "undo_pending": (
+        "Wait. If it lasts, check the validators' logs, and run `mirelay network cancel-undo` or "
+        "`revert`."
+    ),
     "audit_backlog": "Start every validator, or add cores. Assignment resumes by itself.",
     "gate_timeouts": "Check the validators' logs, or raise it with `mirelay network set`.",
     "gate_refusals": (

@@ -73,6 +73,8 @@ class Publisher:
         if self._next_version == 0:
             for item in (await self._client.get_genesis()).frozen_blobs or ():
                 await self._publish_file(describe_blob(self._client, item.blob))
+        if metric := (await self._client.get_steering()).metric:
+            await self._publish_file(describe_blob(self._client, metric))
         start = max(head - head % SNAPSHOT_INTERVAL, self._next_version)
         async for version in iterate_versions(self._client, start, head + 1):
             for file in describe_segments(self._client, version):

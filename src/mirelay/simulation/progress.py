@@ -132,6 +132,8 @@ class RunProgress:
         self.head_version = event.version
         if event.restored_version is not None:
             self.lineage = [number for number in self.lineage if number <= event.restored_version]
+        if inverse := event.inverse:
+            self.lineage = [number for number in self.lineage if number != inverse.version]
         if event.turn_id is None:
             return
         turn = self.turns[event.turn_id]

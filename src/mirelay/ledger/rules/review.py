@@ -10,7 +10,7 @@ from mirelay.protocol import commands, events
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.events import Event
 from mirelay.protocol.reasons import Reason, Reasons
-from mirelay.protocol.records import Audit, Challenge, Outcome, Suspicion, Turn, TurnState, Undo
+from mirelay.protocol.records import Challenge, Outcome, Suspicion, Turn, TurnState, Undo
 from mirelay.protocol.subjects import require_subject
 
 

@@ -16,6 +16,7 @@ from mirelay.client import mirrors
 from mirelay.client.transfers import count_stored_bytes, read_verified_blob
 from mirelay.ledger.lineage import get_base_version, is_checkpoint
 from mirelay.ledger.state import LedgerState
+from mirelay.protocol.api import NO_TURN_ID
 from mirelay.protocol.records import Archive, Version
 from mirelay.protocol.types import BlobReference
 from mirelay.replica.blobs.archive_selector import ArchiveSelector
@@ -143,7 +144,7 @@ class VersionRebuilder:
                         (blob.hash, downloads.paths.get(blob.hash, self._blobs.get_path(blob.hash)))
                         for blob in item.segments
                     ]
-                    turns.append(TurnFiles(item.turn_id or 0, base.weights_hash, segments))
+                    turns.append(TurnFiles(item.turn_id or NO_TURN_ID, base.weights_hash, segments))
                 is_stored = self.checkpoints.get_path(item.weights_hash) is not None
                 if is_kept_checkpoint(state, item) and not is_stored:
                     path = await self._save_weights(state, item, self.checkpoints, path, turns)

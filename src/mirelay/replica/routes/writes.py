@@ -94,15 +94,16 @@ class WriteApi:
             return await self._commit_request(message, operation)
 
     async def _read_request_body(self, request: web.Request) -> bytes:
-        """Only a message that names the operator as its signer may exceed `MAX_REQUEST_BYTES`."""
+        """Only a message of the operator or a validator may exceed `MAX_REQUEST_BYTES`."""
         if (request.content_length or 0) <= api.MAX_REQUEST_BYTES:
             return await read_body(request, api.MAX_REQUEST_BYTES)
         connection = request.get(CONNECTION)
         with self._quotas.large_requests.acquire(connection.quota_key if connection else "A peer"):
             body = await read_body(request, api.MAX_OPERATOR_REQUEST_BYTES)
-        operator_key = self._state.genesis.operator_key
         with contextlib.suppress(RequestError):
-            if decode_json(body, SIGNED_MESSAGE_DECODER).signer == operator_key:
+            if self._state.is_operator_or_validator(
+                decode_json(body, SIGNED_MESSAGE_DECODER).signer
+            ):
                 return body
         raise RequestError(
             ErrorCode.REQUEST_TOO_LARGE, f"The body exceeds {api.MAX_REQUEST_BYTES} bytes."

@@ -60,7 +60,9 @@ class EventPrinter:
                     text = f"version {event.version}"
                     if scorer is not None:
                         text += f", test loss {await scorer.score_version(event.version):.3f}"
-                    if event.turn_id is None:
+                    if event.inverse:
+                        self.print_line(f"Version {event.inverse.version} is undone by {text}.")
+                    elif event.turn_id is None:
                         self.print_line(f"Version {event.restored_version} is restored as {text}.")
                     else:
                         self._print_turn(progress, event.turn_id, f"accepted as {text}", "green")

@@ -1,0 +1,88 @@
+"""The ledger's bounds on steering reports, and the job that produces them."""
+
+import pytest
+
+from mirelay.protocol import commands
+from mirelay.protocol.api import JobKind
+from mirelay.protocol.errors import ErrorCode
+from mirelay.protocol.steering import Steering
+from mirelay.scheduling.jobs import JobTable
+from tests.ledger.driver import HOLDER, OPERATOR, VALIDATORS, get_refusal_code
+
+KINDS = (JobKind.STEERING,)
+
+
+def add_versions(driver, count):
+    for _ in range(count):
+        driver.report_audit(driver.complete_turn(driver.add_account()))
+
+
+def test_reports_are_due_at_version_4_and_every_8_versions(driver):
+    for _ in range(25):
+        add_versions(driver, 1)
+        job = JobTable(driver.state).take_job(0, 0, KINDS)
+        revision = driver.state.steering_revision
+        driver.report_steering()
+        assert driver.state.steering_revision == revision + (job is not None)
+    assert [item.version for item in driver.state.steering_history] == [0, 4, 8, 16, 24]
+
+
+def test_job_and_report_outlast_later_versions(driver):
+    add_versions(driver, 4)
+    jobs, report = JobTable(driver.state), driver.create_steering_report()
+    job = jobs.take_job(0, 0, KINDS)
+    add_versions(driver, 13)
+    assert jobs.record_poll(0, job.job_id, 0, KINDS) == job
+    earlier_id = driver.start_turn()
+    driver.apply(*(driver.sign(key, report) for key in VALIDATORS))
+    assert driver.state.steering_revision == 1
+    assert jobs.take_job(0, 0, KINDS).turn.version == 17
+    driver.void_turn(earlier_id)
+    turn_ids = earlier_id, driver.start_turn()
+    assert [driver.state.turns[item].steering_revision for item in turn_ids] == [0, 1]
+
+
+@pytest.mark.parametrize(("step", "expected"), [(2, 8), (1 / 2, 1 / 32), (2.01, 1), (0.49, 1)])
+def test_rate_is_bounded_for_each_report_and_in_total(driver, step, expected):
+    for _ in range(6):
+        add_versions(driver, 8)
+        factor = int(step * driver.state.steering.rate_factor_micros)
+        driver.report_steering(rate_factor_micros=factor)
+    assert driver.state.steering.rate_factor == expected
+
+
+@pytest.mark.parametrize(
+    "intervene",
+    [
+        lambda driver: driver.change_recipe(),
+        lambda driver: driver.send(OPERATOR, commands.RevertVersion(4, "")),
+    ],
+)
+def test_revert_or_recipe_change_replaces_the_running_job(driver, intervene):
+    add_versions(driver, 4)
+    jobs, report = JobTable(driver.state), driver.create_steering_report()
+    job = jobs.take_job(0, 0, KINDS)
+    intervene(driver)
+    assert get_refusal_code(driver.send(VALIDATORS[0], report)) is ErrorCode.STATE_CONFLICT
+    add_versions(driver, 1)
+    assert jobs.record_poll(0, job.job_id, 0, KINDS) is None
+    assert jobs.take_job(0, 0, KINDS).turn.version == driver.state.head.version
+    driver.report_steering()
+    assert driver.state.steering.version == driver.state.head.version
+
+
+def test_recipe_change_keeps_or_replaces_the_record(driver):
+    add_versions(driver, 4)
+    driver.report_steering(rate_factor_micros=2_000_000)
+    driver.change_recipe()
+    assert driver.state.steering.rate_factor == 2
+    entry = driver.change_recipe(steering=Steering(version=5))
+    assert get_refusal_code(entry) is ErrorCode.STATE_CONFLICT
+    driver.change_recipe(steering=Steering(version=4))
+    assert driver.state.steering.rate_factor == 1
+
+
+def test_contributor_cannot_steer(driver):
+    add_versions(driver, 4)
+    entry = driver.send(HOLDER, driver.create_steering_report())
+    assert get_refusal_code(entry) is ErrorCode.UNAUTHORIZED
