@@ -15,11 +15,12 @@ from mirelay.ledger.rules import (
     archives,
     assignment,
     confirmations,
-    review,
     settlement,
     turns,
+    undoing,
     verdicts,
 )
+from mirelay.ledger.state import LedgerState
 from mirelay.ledger.tables import ABSENT
 from mirelay.protocol import commands, events
 from mirelay.protocol.records import Outcome
@@ -165,10 +166,20 @@ def submit_during_gate():
 
 def keep_turns_after_revert():
     """A submission then becomes a sibling of the version that the revert appends."""
-    restore_version = review._restore_version
+    restore_version = undoing._restore_version
     return [
-        patch.object(review, "_restore_version", lambda *arguments: restore_version(*arguments)[:1])
+        patch.object(
+            undoing, "_restore_version", lambda *arguments: restore_version(*arguments)[:1]
+        )
     ]
+
+
+def forget_reverted_inverses():
+    return [patch.object(undoing, "_list_lost_undos", lambda state, version: [])]
+
+
+def release_metrics_of_open_turns():
+    return [patch.object(LedgerState, "min_steering_revision", LedgerState.steering_revision)]
 
 
 def skip_slot_check():
@@ -340,6 +351,8 @@ MUTANTS = {
         skip_parent_hash_check,
         submit_during_gate,
         keep_turns_after_revert,
+        forget_reverted_inverses,
+        release_metrics_of_open_turns,
         skip_slot_check,
         keep_stalling_members,
         charge_abandoned_turns,

@@ -138,7 +138,11 @@ class Simulation:
             return checker.lineage.accepted_turn_count >= expected_count
 
         def are_turns_settled():
-            return not (self._operator.pending_count or checker.settlement.open_turns)
+            return not (
+                self._operator.pending_count
+                or checker.settlement.open_turns
+                or checker.lineage.undo_versions
+            )
 
         def are_released_blobs_deleted():
             # A disk learns of the last entry's commit only with the next entry. So it keeps what
@@ -168,6 +172,7 @@ def run_seed(
     # The production value is longer than most faults.
     changes.append(patch.object(handover, "CONFIRMATION_MS", CONFIRMATION_TIMES_MS[seed % 5]))
     changes.append(patch("mirelay.ledger.rules.archives.CHECKPOINT_INTERVAL", 1))
+    changes.append(patch("mirelay.scheduling.operator_uploads._RESERVATION_MS", 3000))
     if has_frequent_snapshots:
         changes += scale_snapshot_limits(seed)
     if mutant:

@@ -34,6 +34,8 @@ EXPECTED_VIOLATIONS = {
     "skip_parent_hash_check": "unsigned_parent",
     "submit_during_gate": "second_submission",
     "keep_turns_after_revert": "invariant",
+    "forget_reverted_inverses": "wrong_undo",
+    "release_metrics_of_open_turns": "unnamed_blob",
     "skip_slot_check": "wrong_slot",
     "keep_stalling_members": "no_progress",
     "charge_abandoned_turns": "honest_loss",
@@ -59,6 +61,7 @@ EXPECTED_VIOLATIONS = {
 MUTANT_SCHEDULES = {
     "upgrade_without_majority": "rules_upgrade",
     "end_slots_immediately": "hostile_members",
+    "forget_reverted_inverses": "frequent_undos",
 }
 # Tried first, only for speed. `python -m tests.deterministic.first_seeds` rewrites the file.
 FIRST_SEEDS_PATH = Path(__file__).with_name("first_seeds.json")
@@ -74,6 +77,7 @@ def test_random_fault_schedules_keep_every_promise():
     runs += [(seed, {"fault_name": "slow_link"}) for seed in range(40)]
     runs += [(seed, {"fault_name": "validator_outage"}) for seed in range(10)]
     runs += [(seed, {"schedule": "repeated_refusals"}) for seed in range(3)]
+    runs += [(seed, {"schedule": "frequent_undos"}) for seed in range(12)]
     for seed, options in runs:
         result = run_seed(seed, **options)
         assert result.violation_kind is None, f"{seed=}, {options=}: {result.description}"
@@ -102,7 +106,8 @@ def test_random_fault_schedules_keep_every_promise():
         ),
         *("snapshot.written", "snapshot.failed_write", "snapshot.rolled_back"),
         *("snapshot.restored", "snapshot.discarded", "disk.collected_blob"),
-        *("disk.skipped_blob", "event.versions_archived"),
+        *("disk.skipped_blob", "event.versions_archived", "event.steering_changed"),
+        *("event.undo_requested", "event.undo_cancelled"),
     ]
     assert [name for name in expected_names if coverage[name] < 3] == []
 

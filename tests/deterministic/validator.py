@@ -3,12 +3,13 @@
 from msgspec.structs import replace
 
 from mirelay.protocol import commands, events
-from mirelay.protocol.api import Job, JobKind
+from mirelay.protocol.api import NO_TURN_ID, Job, JobKind, UploadDeclaration
 from mirelay.protocol.network import Role
 from mirelay.protocol.records import Evaluation
+from mirelay.protocol.steering import Steering
 from mirelay.protocol.subjects import compute_subject_hash
 from tests.deterministic.client import Client
-from tests.deterministic.network_definition import create_member
+from tests.deterministic.network_definition import compute_hash, create_blob, create_member
 from tests.support.findings import EXCESS_NORM, FULL_SCORE, HARM
 
 POLL_INTERVAL_MS = 700
@@ -17,6 +18,7 @@ _JOB_EVENTS = (
     events.VersionAccepted,
     events.ChallengeOpened,
     events.ChallengeSupported,
+    events.UndoRequested,
 )
 
 
@@ -70,6 +72,12 @@ class Validator(Client):
         self._job_id = None
         self._poll_jobs()
 
+    def _upload_blob(self, job):
+        """If the upload fails, the leader refuses the report and offers the job again."""
+        declaration = UploadDeclaration(NO_TURN_ID, 0, create_blob(f"{job.job_id} {self._index}"))
+        self.call_leader(lambda process: process.put_segment(self.key, declaration))
+        return declaration.segment
+
     def _create_report(self, job):
         random, turn = self.world.random, job.turn
         subject_hash = compute_subject_hash(turn, job.challenge)
@@ -79,6 +87,21 @@ class Validator(Client):
         if job.kind is JobKind.EVALUATION:
             evaluation = Evaluation(turn.version, 1, 0)
             return commands.ReportEvaluation(turn.turn_id, subject_hash, evaluation)
+        if job.kind is JobKind.STEERING:
+            steering = Steering(version=turn.version, metric=self._upload_blob(job))
+            revisions = job.steering_revision + 1, job.recipe_revision
+            return commands.ReportSteering(turn.turn_id, subject_hash, *revisions, steering)
+        if job.kind is JobKind.UNDO:
+            return commands.ReportUndo(
+                turn.turn_id,
+                subject_hash,
+                job.undo.head.version,
+                job.undo.head.weights_hash,
+                finding=HARM if random.random() < 0.2 else None,
+                percent=random.randint(job.undo.min_percent, job.undo.max_percent),
+                segments=(self._upload_blob(job),),
+                weights_hash=compute_hash(self.world.create_name()),
+            )
         if job.kind is JobKind.CONFIRMATION:
             finding = HARM if _is_harmful(turn) and random.random() < 0.8 else None
             return commands.ReportConfirmation(turn.turn_id, subject_hash, finding, challenge_id)

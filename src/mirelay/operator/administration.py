@@ -1,6 +1,5 @@
 """Operations that need the operator's signing key."""
 
-import logging
 import re
 from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager, suppress
@@ -83,7 +82,6 @@ _MEMBERS_TIMEOUT_S = 2.0
 _DEPOSIT_WARNING = "A queued contributor gets no turn before agreeing to the higher deposit."
 
 _Message = TypeVar("_Message", bound=Message)
-_logger = logging.getLogger(__name__)
 
 
 class Change(msgspec.Struct, Generic[T], frozen=True):

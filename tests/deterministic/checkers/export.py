@@ -1,6 +1,6 @@
 """Runs those checks of the history checker that need only the final ledger."""
 
-from mirelay.simulation.checker import books, forfeits, pipeline
+from mirelay.simulation.checker import books, forfeits, pipeline, undos
 from mirelay.simulation.checker.ledger_view import LedgerView
 from tests.deterministic.checkers.violation import ViolationError
 
@@ -10,6 +10,8 @@ _VIOLATION_KINDS = {
     forfeits.check_forfeits: "wrong_forfeit",
     pipeline.check_signed_parents: "unsigned_parent",
     pipeline.check_transitions: "wrong_transition",
+    undos.check_inverses: "unsigned_parent",
+    undos.check_undone_turns: "wrong_undo",
 }
 
 

@@ -10,6 +10,7 @@ class LineageChecker:
         self.trained_hashes = {}  # The base of each result's last step, by its weights hash.
         self.accepted_turn_count = 0
         self._weights_hashes = [genesis.weights_hash]
+        self.undo_versions = set()  # Those that await their undo.
         self._training_ids = set()
         self._submission = None  # The event of the turn that awaits the gate.
         self._request_id = None  # Of the request whose events follow.
@@ -30,6 +31,10 @@ class LineageChecker:
                 self._submission = event
             case events.TurnClosed() | events.TurnRefused() | events.TurnDeferred():
                 self._end_turn(event.turn_id)
+            case events.UndoRequested():
+                self.undo_versions.add(event.undo.version)
+            case events.UndoCancelled():
+                self.undo_versions.remove(event.version)
             case events.VersionAccepted():
                 self._check_version(event)
                 self._weights_hashes.append(event.weights_hash)
@@ -58,7 +63,13 @@ class LineageChecker:
         head = self.head_version
         if (event.parent_version, event.version) != (head, head + 1):
             raise ViolationError("lineage", f"{event} is not the only child of version {head}")
+        if event.inverse:
+            if self._submission is not None:
+                raise ViolationError("lineage", f"{event} has the parent of {self._submission}")
+            self.undo_versions.remove(event.inverse.version)
+            return
         if event.turn_id is None:
+            self.undo_versions.intersection_update(range(event.restored_version + 1))
             expected_hash = self._weights_hashes[event.restored_version]
         elif self._submission is not None and self._submission.turn_id == event.turn_id:
             expected_hash = self._submission.weights_hash

@@ -14,6 +14,7 @@ from mirelay.simulation.checker import (
     pipeline,
     reads,
     rewards,
+    undos,
 )
 from mirelay.simulation.checker.ledger_view import LedgerView
 from mirelay.simulation.history import HISTORY_DIRECTORY_NAME, LEDGER_FILE_NAME, History
@@ -32,6 +33,8 @@ CHECKS_BY_PROMISE: dict[int, tuple[Check, ...]] = {
         lineage.check_fencing,
         pipeline.check_transitions,
         pipeline.check_signed_parents,
+        undos.check_inverses,
+        undos.check_undone_turns,
     ),
     3: (
         reads.check_monotonic_reads,

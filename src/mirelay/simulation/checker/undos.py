@@ -1,0 +1,46 @@
+"""Promise 2 for inverses, and the removal of every overturned turn from the model."""
+
+from collections.abc import Iterator
+
+from mirelay.simulation.checker.ledger_view import LedgerView
+from mirelay.simulation.history import History
+
+
+def check_inverses(ledger: LedgerView, history: History) -> Iterator[str]:
+    """An inverse is what a validator signed, on the parent that it signed."""
+    reports = [
+        (index, item["parent_version"], item["parent_hash"], item["weights_hash"], item["segments"])
+        for index, _, item in ledger.iterate_applied_requests()
+        if item["type"] == "report_undo"
+    ]
+    for event in ledger.get_events("version_accepted"):
+        if inverse := event.fields.get("inverse"):
+            parent = event["parent_version"], ledger.weights_hashes.get(event["parent_version"])
+            if (event.index, *parent, event["weights_hash"], inverse["segments"]) not in reports:
+                yield f"no report on the parent {parent} has the inverse {event['version']}"
+
+
+def check_undone_turns(ledger: LedgerView, history: History) -> Iterator[str]:
+    """No delta is subtracted twice, and no turn submits on weights with an overturned one."""
+    versions: dict[int, int] = {}  # Of the head's turns, by turn id.
+    inverses: list[tuple[int, int, int]] = []  # Of the head: version, inverted version, percent.
+    overturned_ids: set[int] = set()
+    for event in ledger.merge_events("version_accepted", "turn_closed", "turn_submitted"):
+        turn_id = event["turn_id"]
+        if event["type"] == "turn_closed":
+            overturned_ids |= {turn_id} if event["outcome"] == "overturned" else set()
+        elif event["type"] == "turn_submitted":
+            remaining = {versions[item] for item in overturned_ids if item in versions}
+            if remaining := remaining.difference(item[1] for item in inverses):
+                yield f"turn {turn_id} submitted on the overturned versions {sorted(remaining)}"
+        elif turn_id is not None:
+            versions[turn_id] = event["version"]
+        elif inverse := event.fields.get("inverse"):
+            inverses.append((event["version"], version := inverse["version"], inverse["percent"]))
+            percent = sum(item[2] for item in inverses if item[1] == version)
+            if percent > 100 or version not in versions.values():
+                yield f"version {event['version']} subtracts more of {version} than its parent has"
+        else:
+            restored = event["restored_version"]
+            versions = {key: version for key, version in versions.items() if version <= restored}
+            inverses = [item for item in inverses if item[0] <= restored]
