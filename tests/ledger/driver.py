@@ -174,8 +174,8 @@ class LedgerDriver:
         report = commands.ReportGate(turn_id, self.hash_turn(turn_id), GATE_FINDINGS[decision])
         return self.send(VALIDATORS[0], report)
 
-    def report_audit(self, turn_id, score_micros=FULL_SCORE):
-        report = commands.ReportAudit(turn_id, self.hash_turn(turn_id), score_micros)
+    def report_audit(self, turn_id, score_micros=FULL_SCORE, example_count=1024):
+        report = commands.ReportAudit(turn_id, self.hash_turn(turn_id), score_micros, example_count)
         return self.send(VALIDATORS[1], report)
 
     def report_confirmation(self, turn_id, finding=HARM, validator_index=1, challenge_id=None):

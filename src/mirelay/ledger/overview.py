@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from mirelay.ledger.refusal_rates import has_excess_refusals
+from mirelay.ledger.rules.pay_history import create_pay_outlook
 from mirelay.ledger.rules.review import compute_bond
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.api import NetworkStatus
@@ -62,6 +63,7 @@ def create_network_status(state: LedgerState) -> NetworkStatus:
         open_turns=tuple(state.open_turns),
         books=state.balances.compute_books(),
         cold_start_index=state.cold_start_index,
+        pay=create_pay_outlook(state),
         pending_undo=state.next_undo,
         has_excess_refusals=has_excess_refusals(state),
         has_gate_timeouts=_count_gate_timeouts(state) >= _MIN_GATE_TIMEOUT_COUNT,
@@ -112,4 +114,5 @@ def create_ledger_overview(state: LedgerState, lineage: LineageIndex) -> LedgerO
         evaluations=tuple(state.evaluations),
         undone_turn_ids=tuple(sorted(undone_turn_ids)),
         omitted_turn_count=len(omitted_ids),
+        refused_turns=tuple(turn for turn in turns if turn.refusal)[:_REJECTED_TURN_COUNT],
     )

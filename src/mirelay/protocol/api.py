@@ -7,6 +7,7 @@ from msgspec import Meta, field
 
 from mirelay.protocol.entries import HeadStatement, StoredEntry
 from mirelay.protocol.network import MIN_CLIENT_VERSION, Member, Parameters
+from mirelay.protocol.pay import PayOutlook
 from mirelay.protocol.records import Archive, Challenge, Evaluation, Ticket, Turn, Undo, Version
 from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.types import BlobReference, Hash, Identifier, Message, Natural, Positive, Text
@@ -103,6 +104,7 @@ class NetworkStatus(Message, frozen=True):
     cold_start_index: int = 0  # The last entry before which entries may have been lost, or 0.
     has_excess_refusals: bool = False  # Under the current recipe.
     has_gate_timeouts: bool = False  # The latest submissions got no verdict in `gate_timeout_ms`.
+    pay: PayOutlook | None = None
     pending_undo: Undo | None = None  # Submissions wait for it.
 
 

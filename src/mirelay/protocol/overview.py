@@ -13,6 +13,7 @@ class LedgerOverview(Message, frozen=True):
     evaluations: tuple[Evaluation, ...]  # Of the lineage, oldest first.
     undone_turn_ids: tuple[int, ...]  # Recent and open turns that were reverted or inverted.
     omitted_turn_count: int = 0  # The accepted turns that `status.open_turns` lacks.
+    refused_turns: tuple[Turn, ...] = ()  # Newest first.
 
 
 class WaitEstimate(Message, frozen=True):

@@ -47,6 +47,7 @@ from mirelay.validator.secret_data import has_rotated_data
 from mirelay.validator.segments import SegmentPrefetcher
 from mirelay.validator.steering import SteeringRunner
 from mirelay.validator.terms import TermsReader
+from mirelay.validator.undo import undo_turn
 from mirelay.validator.usage import UsageRecorder
 from mirelay.validator.versions import RecentWeights, VersionReader
 from mirelay.validator.worker import Worker
@@ -64,7 +65,7 @@ _OBSOLETE_VERDICT_CODES = (
 )
 _FATAL_ERRORS = (RequestError, HistoryDivergedError, UpgradeRequiredError)
 _NETWORK_ERRORS = (NetworkUnavailableError, InvalidResponseError)
-_GATE_KINDS = (JobKind.GATE,)
+_GATE_KINDS = (JobKind.GATE, JobKind.UNDO)  # Submissions wait for them.
 _STEERING_KINDS = (JobKind.STEERING,)
 _REVIEW_KINDS = tuple(kind for kind in JobKind if kind not in _GATE_KINDS + _STEERING_KINDS)
 
@@ -338,14 +339,20 @@ class _Validator:
         start_time, start_cpu_s = time.monotonic(), time.process_time()
         if submission := job.turn.submission:
             self._segment_bytes = max((item.size_bytes for item in submission.segments), default=1)
-        if is_gate := job.kind is JobKind.GATE:
+        if job.kind is JobKind.GATE:
             self._gated_version = job.turn.parent_version + 1
             self._is_gating.set()
         with ExitStack() as stack:
-            if is_gate:
+            if job.kind in _GATE_KINDS:
                 stack.enter_context(self._review_worker.pause_evaluation())
                 stack.enter_context(self._steering_worker.pause_evaluation())
-            verdict = await runner.run_job(job)
+            if job.undo is None:
+                verdict = await runner.run_job(job)
+            else:
+                reader = self._create_reader("undo-weights")
+                verdict = await undo_turn(
+                    self._client, self._key, runner.worker, reader, job.turn, job.undo
+                )
         _logger.info(
             "Job %s took %.3f s and %.3f CPU s: %s",
             job.job_id,

@@ -16,40 +16,38 @@ from mirelay.validator.versions import VersionReader
 from mirelay.validator.worker import Worker
 
 
-class UndoRunner:
-    def __init__(
-        self, client: NetworkClient, key: SigningKey, worker: Worker, reader: VersionReader
-    ) -> None:
-        self._client = client
-        self._key = key
-        self._worker = worker
-        self._reader = reader
-
-    async def undo_turn(self, turn: Turn, terms: UndoTerms) -> ReportUndo:
-        client, worker, head = self._client, self._worker, terms.head
-        parent, child, head_weights = [
-            (await self._reader.get_weights(record.version, record.weights_hash)).weights
-            for record in (*await client.get_versions(turn.parent_version, 2), head)
-        ]
-        inverse = await worker.run_function(
-            create_inverse,
-            worker.runner,
-            worker.secret_data,
-            terms,
-            head_weights,
-            parent,
-            child,
-            np.random.default_rng(),
-        )
-        subject_hash = compute_subject_hash(turn)
-        report = ReportUndo(turn.turn_id, subject_hash, head.version, head.weights_hash)
-        if inverse is None:
-            return replace(report, finding=Reason("inverse_failed"))
-        segments = [
-            await upload_segment(client, self._key, NO_TURN_ID, head.version, segment)
-            for segment in inverse.segments
-        ]
-        weights_hash = await worker.run_function(inverse.weights.compute_hash)
-        return replace(
-            report, percent=inverse.percent, segments=tuple(segments), weights_hash=weights_hash
-        )
+async def undo_turn(
+    client: NetworkClient,
+    key: SigningKey,
+    worker: Worker,
+    reader: VersionReader,
+    turn: Turn,
+    terms: UndoTerms,
+) -> ReportUndo:
+    head = terms.head
+    parent, child, head_weights = [
+        (await reader.get_weights(record.version, record.weights_hash)).weights
+        for record in (*await client.get_versions(turn.parent_version, 2), head)
+    ]
+    inverse = await worker.run_function(
+        create_inverse,
+        worker.runner,
+        worker.secret_data,
+        terms,
+        head_weights,
+        parent,
+        child,
+        np.random.default_rng(),
+    )
+    subject_hash = compute_subject_hash(turn)
+    report = ReportUndo(turn.turn_id, subject_hash, head.version, head.weights_hash)
+    if inverse is None:
+        return replace(report, finding=Reason("inverse_failed"))
+    segments = [
+        await upload_segment(client, key, NO_TURN_ID, head.version, segment)
+        for segment in inverse.segments
+    ]
+    weights_hash = await worker.run_function(inverse.weights.compute_hash)
+    return replace(
+        report, percent=inverse.percent, segments=tuple(segments), weights_hash=weights_hash
+    )

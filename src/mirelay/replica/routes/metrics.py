@@ -9,6 +9,7 @@ from prometheus_client.aiohttp import make_aiohttp_handler
 from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
 
+from mirelay.ledger.rules.pay_history import create_pay_outlook
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol import events
 from mirelay.protocol.entries import LedgerEntry
@@ -92,6 +93,8 @@ def _list_ledger_gauges(state: LedgerState) -> _Gauges:
     yield "tickets", "Queue tickets, online or not.", len(state.tickets)
     yield "open_turns", "Turns that are not settled.", len(state.open_turns)
     yield "open_challenges", "Challenges without a verdict.", len(state.open_challenges)
+    required_count = outlook.required_example_count if (outlook := create_pay_outlook(state)) else 0
+    yield "required_secret_examples", "For even pay, or 0 while they suffice.", required_count
     yield "audit_backlog", "Accepted turns without an audit.", len(state.unaudited_turns)
     yield "max_audit_backlog", "Assignment stops at this backlog.", parameters.max_audit_backlog
     yield "max_reward_credits", "What a turn reserves from the pool.", parameters.max_reward

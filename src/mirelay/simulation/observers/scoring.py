@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 import torch
 
+from mirelay.client.lineage_mean import LineageMean
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.simulation.history import HistoryWriter, VersionScored
@@ -17,7 +18,7 @@ from mirelay.tasks.backend_selection import select_evaluation_backend
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Batch, Dataset, MetricTask, Task
 from mirelay.validation.turn_settings import load_turn_settings
-from mirelay.weights.model_weights import Weights, average_weights
+from mirelay.weights.model_weights import Weights
 
 _MAX_SHARD_COUNT = 8
 
@@ -90,12 +91,18 @@ class VersionScorer:
         await wait_for_version(self._client, version)
         recipe, _ = load_turn_settings(self._test_set.task, await self._client.get_recipe())
         synchronizer, version_count = self._synchronizer, recipe.count_export_versions(version)
+        lineage, mean = (
+            (await synchronizer.get_lineage(version, version_count))[::-1],
+            LineageMean(),
+        )
         self._versions = {
             item.version: self._versions.get(item.version)
             or await synchronizer.get_weights(item.version)
-            for item in reversed(await synchronizer.get_lineage(version, version_count))
+            for item in lineage
         }
-        weights = await asyncio.to_thread(average_weights, list(self._versions.values()))
+        for item in lineage:
+            await asyncio.to_thread(mean.add_version, item, self._versions[item.version])
+        weights = mean.get_weights()
         score = await asyncio.to_thread(self._test_set.score_weights, weights, self._thread_count)
         self._history.write_record(VersionScored(version, *score))
         return score.test_loss

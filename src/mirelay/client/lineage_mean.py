@@ -1,0 +1,25 @@
+"""The mean of a lineage's versions, without the deltas that its inverses have subtracted."""
+
+from mirelay.protocol.records import Version
+from mirelay.weights.model_weights import RunningMean, Weights
+
+
+class LineageMean:
+    def __init__(self) -> None:
+        self._mean = RunningMean()
+        self._versions: list[int] = []
+        self._parent: Weights | None = None
+
+    def add_version(self, record: Version, weights: Weights) -> None:
+        """Add consecutive versions, oldest first. `weights` must not change until the next call."""
+        if record.inverted_version is not None and self._parent is not None:
+            count = sum(version >= record.inverted_version for version in self._versions)
+            inverse = weights.parameters - self._parent.parameters
+            inverse *= count / len(self._versions)
+            self._mean.get_weights().parameters += inverse
+        self._mean.add_weights(weights)
+        self._versions.append(record.version)
+        self._parent = weights
+
+    def get_weights(self) -> Weights:
+        return self._mean.get_weights()
