@@ -24,8 +24,10 @@ _MAX_LOGIT_COUNT = 1 << 23
 
 class SecretGradient(NamedTuple):
     calibrated: FloatArray
-    """Of `fit_calibrated_loss`."""
+    """Of `compute_losses`, the result of `fit_calibrated_loss`, at `anchor`."""
     example_count: int
+    anchor: Weights
+    compute_losses: LossFunction
 
 
 def count_gradient_examples(secret_data: Dataset, version: int) -> int:
@@ -51,8 +53,8 @@ def compute_secret_gradient(
         : count_gradient_examples(secret_data, version)
     ]
     arguments = runner, anchor, secret_data, indices
-    gradient = compute_mean_gradient(*arguments, fit_calibrated_loss(*arguments))
-    return SecretGradient(gradient, len(indices))
+    gradient = compute_mean_gradient(*arguments, compute_losses := fit_calibrated_loss(*arguments))
+    return SecretGradient(gradient, len(indices), anchor, compute_losses)
 
 
 def compute_mean_gradient(
