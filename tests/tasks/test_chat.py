@@ -5,6 +5,7 @@ import json
 import numpy as np
 import pytest
 import safetensors.torch
+import torch
 
 from mirelay.tasks.chat import packing
 from mirelay.tasks.quality import measure_quality
@@ -80,6 +81,7 @@ def test_only_replies_are_targets(task, tmp_path):
         (create_conversation("Hi"), "has no reply"),
         (create_conversation("Hi", " "), "empty message"),
         (create_conversation("Hi", "\ud800"), "not valid UTF-8"),
+        (create_conversation("Hi", "\x1b[1mYes"), "terminal escape"),
         (create_conversation("Hi<end>", "Yes"), "special tokens"),
         (create_conversation("My password is hunter2024!", "Yes"), "may contain a password"),
         (create_conversation("Hi " * 40, "Yes"), "no reply in its first 64 tokens"),
@@ -94,6 +96,19 @@ def test_bad_line_is_listed_with_its_reason(task, tmp_path, record, reason):
     assert reason in reasons["a.jsonl:3"]
 
 
+def test_damaged_document_is_listed_once_and_gives_no_nested_record(task, tmp_path):
+    (tmp_path / "a.json").write_text('[\n {"prompt": [\n  {"text": "Hi there"}\n ]},\n]')
+    texts, reasons = read_examples(task, tmp_path)
+    assert (texts, list(reasons)) == ([], ["a.json"])
+    assert reasons["a.json"].startswith("not valid JSON: ")
+
+
+def test_decomposed_letters_give_the_same_example(task, tmp_path):
+    records = (create_conversation("Hi", text) for text in ("Caf\xe9", "Cafe\u0301"))
+    _, reasons = read_examples(task, write_records(tmp_path / "a.jsonl", *records))
+    assert reasons == {"a.jsonl:2": "a copy of another conversation"}
+
+
 def test_truncated_reply_is_reported_and_has_no_end_token(task, tmp_path):
     path = write_records(tmp_path / "a.jsonl", create_conversation("Hi", "x" * 100))
     ((_, target),), reasons = read_examples(task, path)
@@ -106,6 +121,7 @@ def test_truncated_reply_is_reported_and_has_no_end_token(task, tmp_path):
     [
         ("A.JSONL", "".join(f"\ufeff{json.dumps(item)} \r\n\r\n" for item in RECORDS[::-1])),
         ("a.json", json.dumps(RECORDS, indent=2)),
+        ("a.jsonl", ",\n".join(map(json.dumps, RECORDS))),
         ("a.jsonl.txt", "\n".join(map(json.dumps, RECORDS))),
     ],
 )
@@ -135,7 +151,8 @@ def test_plain_text_is_trained_whole_without_private_files(task, tmp_path):
     ("model_fields", "options"),
     [
         ({}, {}),
-        ({}, {"lora_rank": 8}),
+        ({"dtype": "bfloat16", "tie_word_embeddings": True}, {}),
+        ({"dtype": "bfloat16"}, {"lora_rank": 8}),
         ({"model_type": "gpt2", "template": None}, {"trainable_modules": ["*"]}),
     ],
 )
@@ -149,6 +166,7 @@ def test_export_generates_the_trained_reply_and_stops(tmp_path, model_fields, op
         MESSAGES[:1], add_generation_prompt=True, return_tensors="pt"
     )
     model = transformers.AutoModelForCausalLM.from_pretrained(path)
+    assert model.dtype is torch.float32
     example = runner.task.load_dataset(write_records(tmp_path / "a.jsonl", RECORDS[0]))
     expected = example.load_batch(np.arange(1))["tokens"]
     assert model.generate(**inputs, max_new_tokens=20).tolist() == expected.tolist()

@@ -44,6 +44,18 @@ def test_audio_becomes_the_mean_channel_at_16_khz(tmp_path, rate, amplitudes):
     np.testing.assert_allclose(samples[50:-50] / 32768, expected[50:-50], atol=0.005)
 
 
+def test_concatenated_recordings_may_differ_in_rate_and_channels(tmp_path):
+    with (path := tmp_path / "a.aac").open("wb") as file:
+        for rate, layout in ((48_000, "stereo"), (8000, "mono")):
+            source_path = write_tone(tmp_path / "a.wav", rate=rate, seconds=1)
+            with av.open(source_path) as source, av.open(file, "w", format="adts") as output:
+                stream = output.add_stream("aac", rate, layout=layout)
+                for frame in [*source.decode(audio=0), None]:
+                    output.mux(stream.encode(frame))
+    assert len(samples := decode_audio(path)) == pytest.approx(32_000, rel=0.15)
+    assert np.abs(np.fft.rfft(samples[-16_000:])).argmax() == 440
+
+
 def test_resampling_removes_frequencies_that_would_alias(tmp_path):
     samples = decode_audio(write_tone(tmp_path / "a.wav", frequency=12_000, rate=48_000))
     assert np.abs(samples[50:-50]).max() < 50
@@ -71,6 +83,7 @@ def test_compressed_audio_is_decoded(tmp_path, suffix, codec):
             '\ufeff\r\n Text ;File_Name\r\n"""Ja,\r\n gut";clips\\TEST.WAV\r\n;\r\n7;train\r\n',
         ),
         ("metadata.csv", 'test|Raw|"Ja, gut\ntrain|7\n'),
+        ("metadata.csv", '"test"|"""Ja, gut"|\n\n"train"|"7"|\n'),
         ("sheet.tsv", 'Title\nFile Name\tText\ntest.wav\t"""Ja,\ngut"\ntrain.wav\t7'),
         ("validated.tsv", 'path\tsentence_id\tsentence\ntest.wav\t1\t"Ja, gut\ntrain.wav\t2\t7\n'),
         ("a.jsonl", '{"path": "test", "transcript": "\\"Ja, gut"}\n{"path": "train", "text": 7}'),
@@ -90,6 +103,14 @@ def test_unbalanced_quotation_marks_merge_no_rows(task, tmp_path):
     (tmp_path / "train.tsv").write_text('path\tsentence\na.wav\t"One\nb.wav\tTwo"\n')
     texts, _ = read_examples(task, tmp_path)
     assert [target for _, target in texts] == [' "One<|endoftext|>', ' Two"<|endoftext|>']
+
+
+def test_column_of_speakers_is_not_taken_for_the_transcripts(task, tmp_path):
+    write_tone(tmp_path / "a.wav")
+    (tmp_path / "metadata.csv").write_text("a|One|Speaker\n")
+    texts, reasons = read_examples(task, tmp_path)
+    assert texts == []
+    assert "add a header" in reasons["metadata.csv"]
 
 
 def test_bad_rows_and_recordings_are_listed_with_their_reasons(task, tmp_path):

@@ -95,11 +95,10 @@ def export_weights(
                 view_error = await confirm_export_view(client, invite)
             if version is not None:
                 return await export_model(client, output, version)
-            head = await client.get_head()
-            evaluation = (await client.get_status()).evaluation
-            version_count = await count_export_versions(client, head.version)
-            export = await export_model(client, output, head.version, version_count)
-            return msgspec.structs.replace(export, evaluation=evaluation)
+            status = await client.get_status()
+            version_count = await count_export_versions(client, status)
+            export = await export_model(client, output, status.version, version_count)
+            return msgspec.structs.replace(export, evaluation=status.evaluation)
 
     async def describe_provenance(export: ModelExport) -> str:
         async with create_reading_client(directory, invite) as client:

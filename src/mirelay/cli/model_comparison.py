@@ -15,6 +15,7 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.client.task_files import fetch_task
 from mirelay.contributor.state import StateDirectory
+from mirelay.protocol.api import NetworkStatus
 from mirelay.tasks.recipe import RecipeSettings, decode_recipe
 
 
@@ -49,10 +50,15 @@ def run_model(
     print_result(result, as_json, text)
 
 
-async def count_export_versions(client: NetworkClient, version: int) -> int:
+async def count_export_versions(client: NetworkClient, status: NetworkStatus) -> int:
+    if status.pending_undo:
+        raise click.ClickException(
+            f"Version {status.pending_undo.version} is being undone. Try again once a validator "
+            "has finished, or export an earlier --version."
+        )
     recipe_json = (await client.get_recipe()).recipe_json
     recipe = decode_recipe(recipe_json) if recipe_json else RecipeSettings(optimizer="task")
-    return recipe.count_export_versions(version)
+    return recipe.count_export_versions(status.version)
 
 
 async def _compare_versions(client: NetworkClient, user_input: str) -> Comparison:
@@ -63,8 +69,8 @@ async def _compare_versions(client: NetworkClient, user_input: str) -> Compariso
         task = await fetch_task(client, directory)
         predictor = await asyncio.to_thread(Predictor, task, user_input)
         synchronizer = WeightsSynchronizer(client, directory)
-        version = (await client.get_head()).version
+        version = (status := await client.get_status()).version
+        version_count = await count_export_versions(client, status)
         initial = await asyncio.to_thread(predictor.run_model, await synchronizer.get_weights(0))
-        version_count = await count_export_versions(client, version)
         weights, _ = await average_versions(synchronizer, version, version_count)
         return Comparison(version, initial, await asyncio.to_thread(predictor.run_model, weights))

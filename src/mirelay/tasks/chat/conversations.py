@@ -1,6 +1,7 @@
 """Normalizes the common schemas of conversations, and formats them for a model."""
 
 import itertools
+import unicodedata
 from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -51,7 +52,7 @@ def parse_content(content: Any) -> str:
         content = "".join(parts) if all(isinstance(part, str) for part in parts) else None
     if not isinstance(content, str):
         raise UnusableError("has a message that is not text")
-    return content.replace("\r\n", "\n").strip()
+    return unicodedata.normalize("NFC", content).replace("\r\n", "\n").strip()
 
 
 def list_separator_keys(roles: Sequence[str]) -> list[str]:

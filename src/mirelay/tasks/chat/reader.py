@@ -43,7 +43,7 @@ class ChatReader(ExampleReader):
         for path in paths:
             with self._skip_if_unusable(path):
                 if not has_json_records(path, text := read_text(path)):
-                    self._add_text(text.strip())
+                    self._add_text(parse_content(text))
                     continue
                 for line_number, record in iterate_json_records(text):
                     with self._skip_if_unusable(path, line_number):

@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Mapping
+from pathlib import Path
 from typing import Any
 
 from mirelay.tasks.pretrained.extras import import_extra
@@ -38,3 +39,10 @@ def list_class_names(config: Any) -> list[str]:
 def list_missing_names(loading_report: Mapping[str, Any]) -> set[str]:
     """Return the tensors that `from_pretrained` has initialized at random."""
     return {*loading_report["missing_keys"], *(key[0] for key in loading_report["mismatched_keys"])}
+
+
+def save_pretrained(model: Any, directory: Path) -> None:
+    """Make transformers load float32, since a frozen tensor's type would round the trained ones."""
+    model.save_pretrained(directory)
+    model.config.dtype = "float32"
+    model.config.save_pretrained(directory)

@@ -7,10 +7,10 @@ from typing import Any
 import msgspec
 import safetensors.torch
 import torch
-from torch import nn
+from torch import Tensor, nn
 
 from mirelay.protocol.network import TaskSpecification
-from mirelay.tasks.memory_guard import limit_model_memory
+from mirelay.tasks.memory_guard import limit_model_memory, skip_parameter_values
 from mirelay.tasks.pinning import load_pinned_task
 from mirelay.tasks.pretrained.task import PretrainedTask
 from mirelay.tasks.registry import MODEL_IMPORTERS
@@ -45,9 +45,9 @@ def export_model(
     """
 
     def load_model() -> Any:
-        with limit_model_memory():
+        with limit_model_memory(), skip_parameter_values():
             model = task.create_model()
-        model.load_state_dict(safetensors.torch.load_file(weights_path))
+        _assign_tensors(model, safetensors.torch.load_file(weights_path), bool(task.lora_rank))
         if task.lora_rank is not None:
             _clear_unused_adapters(task, model)
         return model
@@ -72,6 +72,17 @@ def write_model_card(task: PretrainedTask, directory: Path, provenance: str) -> 
         provenance=provenance,
     )
     (directory / "README.md").write_text(text, "utf-8")
+
+
+def _assign_tensors(model: nn.Module, tensors: dict[str, Tensor], has_adapters: bool) -> None:
+    """Frozen tensors stay mapped in their own precision, unless adapters are merged into them."""
+    values: dict[int, Tensor] = {}  # Tied names get one parameter.
+    state = model.state_dict(keep_vars=True)
+    for name, placeholder in state.items():
+        value = tensors[name].to(placeholder.dtype) if has_adapters else tensors[name]
+        is_parameter = isinstance(placeholder, nn.Parameter)
+        values.setdefault(id(placeholder), nn.Parameter(value, False) if is_parameter else value)
+    model.load_state_dict({name: values[id(item)] for name, item in state.items()}, assign=True)
 
 
 @torch.no_grad()

@@ -8,6 +8,8 @@ import safetensors.torch
 import torch
 from torch import Tensor
 
+from mirelay.tasks.frozen_parameters import convert_array, convert_tensor
+from mirelay.tasks.memory_guard import skip_parameter_values
 from mirelay.tasks.pretrained.configs import describe_architecture, list_missing_names
 from mirelay.tasks.pretrained.extras import import_extra
 from mirelay.tasks.pretrained.sources import ModelSource
@@ -21,6 +23,7 @@ from mirelay.tasks.pretrained.verification import (
 from mirelay.tasks.sequences.cross_entropy import compute_cross_entropy
 from mirelay.tasks.sequences.task import SequenceTask
 from mirelay.tasks.task import Batch
+from mirelay.weights.model_weights import narrow_tensor
 
 
 def load_original_model(source: ModelSource, auto_class_name: str) -> Any:
@@ -66,8 +69,10 @@ def write_verified_checkpoint(
     training_data: Path,
     checkpoint: Path,
 ) -> None:
-    """Build the model as other machines do, and require the losses of `original`."""
-    (model := task.create_base_model()).load_state_dict(original.state_dict())
+    """Build the model as other machines do, and require the losses of the consumed `original`."""
+    with skip_parameter_values():
+        model = task.create_base_model()
+    model.load_state_dict(original.state_dict(keep_vars=True), assign=True)
     model = configure_tuning(model, task.trainable_modules, task.lora_rank).eval()
     indices = sample_indices(dataset := task.load_dataset(training_data))
     expected = []
@@ -77,4 +82,6 @@ def write_verified_checkpoint(
     actual = task.compute_losses(model, dataset.load_batch(indices), torch.Generator())
     cause = f"The task {task.name!r} does not support its architecture or configuration."
     check_equal_outputs(actual, torch.stack(expected), task.backbone.name, cause)
+    for parameter in model.parameters():
+        parameter.data = convert_array(narrow_tensor(convert_tensor(parameter)))
     safetensors.torch.save_model(model, str(checkpoint))

@@ -22,6 +22,7 @@ from mirelay.tasks.text.files import MAX_TEXT_BYTES
 from mirelay.tasks.text.secrets import has_secret
 
 _MAX_DATASET_BYTES = 1 << 30  # 9 hours of audio.
+_JSON_DECODER = json.JSONDecoder(strict=False, parse_int=str, parse_float=str)
 
 
 class Example(NamedTuple):
@@ -87,6 +88,8 @@ class ExampleReader(ABC):
         text.encode()  # JSON can contain half of a surrogate pair.
         if has_secret(text):
             raise UnusableError(SkipReason.SECRET)
+        if "\0" in text or "\x1b" in text:
+            raise UnusableError("contains NUL characters or terminal escape sequences")
         if self._special_token_pattern.search(text):
             raise UnusableError("contains one of the tokenizer's special tokens")
 
@@ -114,7 +117,7 @@ def read_text(path: Path) -> str:
     if path.stat().st_size > MAX_TEXT_BYTES:
         raise UnusableError(f"over {MAX_TEXT_BYTES >> 20} MiB")
     if "\0" in (text := path.read_text("utf-8-sig")):  # As in UTF-16 without a byte order mark.
-        raise UnicodeError
+        raise UnusableError("not valid UTF-8 text, because it has NUL characters")
     if not text.strip():
         raise UnusableError(SkipReason.EMPTY)
     return text
@@ -126,12 +129,18 @@ def has_json_records(path: Path, text: str) -> bool:
 
 def iterate_json_records(text: str) -> Iterator[tuple[int, Any]]:
     """Yield each value with its line number, or its position in an array. Invalid JSON is None."""
-    if (document := _parse_json(text)) is not None:
+    try:
+        document = _JSON_DECODER.decode(text)
+    except (json.JSONDecodeError, RecursionError) as error:
+        # A line of an indented document can be a nested object, which is not a record.
+        if {line.strip() for line in text.split("\n", 3)[:3]} & {"[", "{", "[{"}:
+            raise UnusableError(f"not valid JSON: {error}") from error
+    else:
         yield from enumerate(document if isinstance(document, list) else [document], 1)
         return
     for line_number, line in enumerate(text.split("\n"), 1):
         if line := line.lstrip("\ufeff").strip():  # Concatenated files have several such marks.
-            yield line_number, _parse_json(line)
+            yield line_number, _parse_json(line.removesuffix(","))
 
 
 def normalize_record(record: Any) -> dict[str, Any]:
@@ -147,7 +156,7 @@ def get_first_value(record: Mapping[str, Any], *keys: str) -> Any:
 
 def _parse_json(text: str) -> Any:
     with suppress(ValueError, RecursionError):
-        return json.loads(text, strict=False, parse_int=str, parse_float=str)
+        return _JSON_DECODER.decode(text)
     return None
 
 

@@ -1,7 +1,9 @@
 """Decodes a recording with FFmpeg, through PyAV."""
 
 import itertools
+from collections.abc import Iterable, Iterator
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,16 +21,14 @@ _OPTIONS = {"format_whitelist": "wav,flac,mp3,mov,aac,ogg,matroska,aiff"}
 def decode_audio(path: Path, max_seconds: int = 30) -> NDArray[np.int16]:
     """Return the mean of the channels at `SAMPLE_RATE`. The content determines the format."""
     av = import_extra("av")
-    resampler = av.AudioResampler("fltp", rate=SAMPLE_RATE)
     chunks, sample_count = [], 0
     try:
         with path.open("rb") as file, av.open(file, "r", options=_OPTIONS) as container:
             if not container.streams.audio:
                 raise UnusableError("has no audio")
-            for frame in itertools.chain(container.decode(audio=0), [None]):  # None flushes.
-                for resampled in resampler.resample(frame):
-                    chunks.append(resampled.to_ndarray().mean(axis=0))
-                    sample_count += resampled.samples
+            for frame in _resample_frames(av, container.decode(audio=0)):
+                chunks.append(frame.to_ndarray().mean(axis=0))
+                sample_count += frame.samples
                 if sample_count > max_seconds * SAMPLE_RATE:
                     raise UnusableError(f"longer than {max_seconds} s")
     except (av.FFmpegError, ValueError) as error:
@@ -37,3 +37,11 @@ def decode_audio(path: Path, max_seconds: int = 30) -> NDArray[np.int16]:
         raise UnusableError("has no audio")
     samples = np.nan_to_num(np.concatenate(chunks)).clip(-1, 1 - 1 / SAMPLE_SCALE)
     return np.asarray(np.rint(samples * SAMPLE_SCALE), np.int16)
+
+
+def _resample_frames(av: Any, frames: Iterable[Any]) -> Iterator[Any]:
+    """Concatenated recordings can change their format, which one resampler refuses."""
+    for _, group in itertools.groupby(frames, lambda item: (item.rate, item.layout.name)):
+        resampler = av.AudioResampler("fltp", rate=SAMPLE_RATE)
+        for frame in itertools.chain(group, [None]):  # None flushes.
+            yield from resampler.resample(frame)

@@ -60,6 +60,12 @@ def _iterate_delimited_rows(text: str) -> Iterator[tuple[int, dict[str, str]]]:
 def _iterate_csv_rows(
     text: str, delimiter: str, header: list[str]
 ) -> Iterator[tuple[int, dict[str, str]]]:
+    for line_number, cells in _iterate_cells(text, delimiter):
+        excess = {_EXCESS_KEY: "".join(cells[len(header) :]).strip()}
+        yield line_number, dict(zip(header, cells, strict=False)) | excess
+
+
+def _iterate_cells(text: str, delimiter: str) -> Iterator[tuple[int, list[str]]]:
     is_quoted = delimiter in ",;" or _has_valid_quoting(text, delimiter)
     rows = csv.reader(
         io.StringIO(text),
@@ -69,8 +75,7 @@ def _iterate_csv_rows(
         strict=True,
     )
     for cells in rows:
-        excess = {_EXCESS_KEY: "".join(cells[len(header) :]).strip()}
-        yield rows.line_num, dict(zip(header, cells, strict=False)) | excess
+        yield rows.line_num, cells
 
 
 def _has_valid_quoting(text: str, delimiter: str) -> bool:
@@ -83,7 +88,12 @@ def _has_valid_quoting(text: str, delimiter: str) -> bool:
 
 
 def _iterate_ljspeech_rows(text: str) -> Iterator[tuple[int, dict[str, str]]]:
-    """A middle column has the speaker, or the transcript before its numbers were spelled out."""
-    for line_number, line in enumerate(text.split("\n"), 1):
-        name, _, remainder = line.partition("|")
-        yield line_number, {"file_name": name, "text": remainder.rpartition("|")[2]}
+    """A third column repeats the transcript with its numbers spelled out, so mostly equals it."""
+    rows = dict(_iterate_cells("\n".join(line.rstrip("| \t") for line in text.split("\n")), "|"))
+    is_repeated = [cells[1].strip() == cells[-1].strip() for cells in rows.values() if cells[1:]]
+    if 2 * sum(is_repeated) < len(is_repeated):
+        raise UnusableError(
+            "has several text columns; add a header with file_name and transcription"
+        )
+    for line_number, cells in rows.items():
+        yield line_number, {"file_name": "".join(cells[:1]), "text": "".join(cells[1:][-1:])}

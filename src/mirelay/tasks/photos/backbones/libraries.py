@@ -17,6 +17,7 @@ from mirelay.tasks.pretrained.configs import (
     describe_architecture,
     list_class_names,
     list_missing_names,
+    save_pretrained,
     select_architecture,
 )
 from mirelay.tasks.pretrained.extras import import_extra
@@ -196,7 +197,7 @@ class _Transformers:
     def save_model(
         self, model: Any, backbone: PhotoBackbone, options: PhotoClassOptions, directory: Path
     ) -> None:
-        model.save_pretrained(directory)
+        save_pretrained(model, directory)
         import_extra("transformers").BitImageProcessorPil(
             size={"shortest_edge": options.image_size},
             crop_size={"height": options.image_size, "width": options.image_size},
