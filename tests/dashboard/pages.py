@@ -6,10 +6,16 @@ from mirelay.weights.snapshot import load_weights
 
 MARKUP = '<img src="x" onerror="document.title = 1"><b>reason</b>'
 VIEWPORT = {"width": 360, "height": 740}
+_LIST_UNREADABLE_ELEMENTS = """elements => elements.filter((element) => {
+    const style = getComputedStyle(element);
+    const isClipped = style.overflowX !== "visible" && element.scrollWidth > element.clientWidth;
+    return isClipped || parseFloat(style.fontSize) < 12;
+}).map((element) => element.outerHTML)"""
 
 
 async def check_page_width(page):
     assert await page.evaluate("document.documentElement.scrollWidth") <= VIEWPORT["width"]
+    assert await page.locator("main *").evaluate_all(_LIST_UNREADABLE_ELEMENTS) == []
 
 
 async def submit_search(page, query):

@@ -70,7 +70,10 @@ async def test_page_follows_the_chain_and_reports_its_own_staleness(network, pag
             turn.turn_id, subject_hash, Reason("invalid_segment", {"detail": MARKUP})
         )
     )
-    await expect(page.locator("#rejections")).to_contain_text(MARKUP)
+    await expect(page.locator("#rejections")).to_contain_text("The upload was unreadable.")
+    await page.locator("#rejections").get_by_role("link", name="Turn 9").click()
+    await expect(page.locator("#verdict")).to_contain_text(MARKUP)
+    await page.go_back()
     await expect(page.locator("#chain strong")).to_have_text(["on v8", "v8", *earlier_labels])
     await expect(page.locator("#quality svg").first).to_have_attribute(
         "aria-label", "Accuracy 40% at version 4, and 55% at version 8"

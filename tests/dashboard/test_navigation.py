@@ -86,7 +86,8 @@ async def test_pages_show_terms_pay_reverts_exclusions_and_queue_positions(page,
 
     await page.goto(network.invite.urls[follower_id])
     await expect(page.locator("#task")).to_contain_text("Task stub")
-    await check_rows(page, "terms", {"Reward": "0 to 70", "Deposit": "500", "Cost": "0"})
+    await check_rows(page, "terms", {"Reward": "0 to 70", "Deposit": "500"})
+    await expect(page.locator("#terms")).to_contain_text("There is no fee")
     await expect(page.locator("#terms")).to_contain_text(f"1 got paid (mean {reward})")
     join_commands = page.locator("#join pre")
     await expect(join_commands.last).to_have_text("mirelay contribute DATA --task TASK")

@@ -1,8 +1,10 @@
 // The pages of turns, versions and accounts.
 
+import { describeCause } from "./causes.js";
 import {
   createAccountLink,
   createBadge,
+  createCommand,
   createElement,
   createLink,
   createNote,
@@ -27,7 +29,7 @@ function formatAge(timeMs, overview) {
 
 function formatPaymentTime({ turn, receipt }, overview) {
   if (receipt.is_final) {
-    return `${receipt.status === "paid" ? "paid" : "closed"} ${formatAge(receipt.release_ms, overview)}`;
+    return `${receipt.reward ? "paid" : "closed"} ${formatAge(receipt.release_ms, overview)}`;
   }
   if (receipt.release_ms === null) return "awaits a verdict";
   if (turn.open_challenge_count) return "awaits a challenge's result";
@@ -43,7 +45,8 @@ function formatReward({ reward, is_final }) {
 function createUndoneNotice(revert) {
   if (!revert) return [];
   const link = createVersionLink(revert.version);
-  const text = ["The model no longer contains this version: ", link, ` undid it. ${revert.explanation}`];
+  const action = revert.undo ? `subtracted ${revert.percent}% of its change` : "undid it";
+  const text = ["The model no longer contains this version: ", link, ` ${action}. ${revert.explanation}`];
   return [createElement("p", { class: "notice", "data-key": "undone" }, ...text)];
 }
 
@@ -63,9 +66,11 @@ function createTurnSections(page, overview) {
     ["Forfeited", receipt.is_final ? formatNumber(receipt.forfeited) : "–"],
     ["Payment", formatPaymentTime(page, overview)],
   ];
-  const reasons = [createElement("p", {}, receipt.reason), ...receipt.evidence.map(createNote)];
+  const cause = createElement("p", { class: "cause" }, describeCause(turn) || receipt.reason);
+  // A refusal's evidence has its finding.
+  const details = describeCause(turn) && !turn.refusal ? [receipt.reason, ...receipt.evidence] : receipt.evidence;
   return [
-    createSection("verdict", ["Verdict"], [createTable([], facts), ...reasons]),
+    createSection("verdict", ["Verdict"], [cause, createTable([], facts), ...details.map(createNote)]),
     createSection("pay", ["Pay", "in credits"], [createTable([], amounts), createNote(TIME_NOTE)]),
   ];
 }
@@ -95,8 +100,9 @@ export function createTurnPage(page, overview) {
 function describeOrigin({ parent_version }, revert) {
   if (parent_version === null) return ["The operator's initial model."];
   if (!revert) return ["One turn's change to ", createVersionLink(parent_version), "."];
-  const link = createVersionLink(revert.restored_version);
-  return [createBadge("revert", "warning"), " It restores the weights of ", link, `. ${revert.explanation}`];
+  const link = createVersionLink(revert.undo?.version ?? revert.restored_version);
+  const action = revert.undo ? `subtracts ${revert.percent}% of the change` : "restores the weights";
+  return [createBadge("revert", "warning"), ` It ${action} of `, link, `. ${revert.explanation}`];
 }
 
 export function createVersionPage({ record, turn, revert, undone_by }, overview) {
@@ -106,7 +112,9 @@ export function createVersionPage({ record, turn, revert, undone_by }, overview)
     ...createUndoneNotice(undone_by),
     createElement("p", {}, ...describeOrigin(record, revert)),
     createElement("a", { class: "button", href, download: "" }, "Download the weights"),
-    createNote(`A safetensors file with weights hash ${weights_hash}.`),
+    createNote(`A safetensors file. Its weights hash, which is not the file's SHA-256, is ${weights_hash}.`),
+    createNote("Once you have joined, this checks that hash against the ledger, and writes an identical file:"),
+    createCommand(`mirelay model export --version ${version}`),
     createNote("The published quality is that of the mean of the latest versions, which mirelay model export writes."),
     createPager("version", version, 0, overview.ledger.status.version),
   ];
@@ -117,19 +125,22 @@ export function createVersionPage({ record, turn, revert, undone_by }, overview)
 }
 
 function createTurnListSection({ total_count, turns, has_older_turns }, overview, path) {
+  const headings = ["Turn", "Status", "Author", "Version", "Reward", "Lost", "Cause", "Payment"];
   const rows = turns.map((page) => {
     const { turn, receipt } = page;
+    // A narrow screen shows the labels instead of the headings.
+    const labelValue = (label, value) => createElement("span", { "data-label": label }, value);
     return [
-      createTurnLink(turn.turn_id, `${turn.turn_id}`),
-      turn.version === null ? "–" : createVersionLabel(turn.version, page.undone_by !== null),
-      createAccountLink(turn.account_id),
+      createTurnLink(turn.turn_id),
       createStatusBadge(turn, overview),
-      formatReward(receipt),
-      receipt.is_final ? formatNumber(receipt.forfeited) : "–",
+      labelValue("by", createAccountLink(turn.account_id)),
+      turn.version === null ? "" : createVersionLabel(turn.version, page.undone_by !== null),
+      receipt.reward ? labelValue("Reward", formatReward(receipt)) : "",
+      receipt.forfeited ? labelValue("Lost", formatNumber(receipt.forfeited)) : "",
+      describeCause(turn),
       formatPaymentTime(page, overview),
     ];
   });
-  const headings = ["Turn", "Version", "Author", "Status", "Reward", "Lost", "Payment"];
   const children = rows.length ? [createTable(headings, rows, "turns"), createNote(TIME_NOTE)] : [createNote("No turn yet.")];
   if (has_older_turns) children.push(createLink(`#${path}?before=${turns.at(-1).turn.turn_id}`, "Older turns", "older"));
   return createSection("turn-list", ["Turns", `${formatNumber(total_count)} in total`], children, "wide");

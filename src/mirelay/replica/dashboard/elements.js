@@ -39,6 +39,10 @@ export function createNote(text) {
   return createElement("p", { class: "muted" }, text);
 }
 
+export function createCommand(command) {
+  return createElement("pre", { tabindex: 0 }, command);
+}
+
 export function createSection(id, [title, subtitle], children, className = "") {
   const suffix = subtitle ? [" ", createElement("small", {}, subtitle)] : [];
   const heading = createElement("h2", {}, title, ...suffix);

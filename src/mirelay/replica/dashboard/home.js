@@ -4,6 +4,7 @@ import { createChart } from "./chart.js";
 import {
   createAccountLink,
   createBadge,
+  createCommand,
   createElement,
   createItem,
   createNote,
@@ -22,6 +23,8 @@ const PHOTO_TASKS = ["photo-classes", "masked-photos"];
 const TASK_DESCRIPTIONS = new Map([
   ["photo-classes", "an image classifier, on labelled photos"],
   ["masked-photos", "a model that fills in hidden parts of photos, which need no labels"],
+  ["chat", "a language model, on conversations or plain text"],
+  ["speech", "a speech recognizer, on recordings with transcripts"],
   ["next-byte", "a language model that predicts the next byte of a text"],
   ["synthetic-images", "an image classifier, on generated images"],
   ["masked-tokens", "a model that fills in hidden tokens of generated sequences"],
@@ -51,7 +54,7 @@ function createTask({ task_name, task_options_json }, { parameters, version }) {
       "p",
       {},
       "Your files stay with you. An accepted change to the model is public, and can reveal ",
-      "information about your data, such as your mix of classes.",
+      "information about your data, such as whether you trained on a given example.",
     ),
     createElement("p", {}, "Anyone can download the model, now at ", createVersionLink(version, "head"), "."),
     createNote([`Task ${task_name}`, ...settings].join(", ")),
@@ -71,20 +74,23 @@ function describePay(pay) {
 function createTerms({ pay }, { parameters }, wait) {
   const rows = [
     ["Reward, by how much it helps", `0 to ${formatNumber(parameters.max_reward)}`],
-    ["Deposit, lost for cheating", formatNumber(parameters.deposit)],
-    ["Cost of an abandoned or refused turn", "0"],
+    ["Deposit, returned after the turn", formatNumber(parameters.deposit)],
     ["From acceptance to pay, at least", formatDuration(parameters.window_ms)],
     ["Wait for a turn, which is free", formatWait(wait)],
   ];
-  return [createTable([], rows), createNote(`${describePay(pay)} The operator sets a credit's value.`)];
+  const risk =
+    "There is no fee, also if your computer stops or your change is refused. You lose the deposit only for an " +
+    "upload outside the published limits, which Mirelay checks first, or for harm that a challenge proves.";
+  return [createTable([], rows), createElement("p", {}, risk), createNote(`${describePay(pay)} The operator sets a credit's value.`)];
 }
 
 function formatInstallCommand({ task_name, task_options_json }) {
-  const { backbone, lora_rank } = task_name === "photo-classes" ? JSON.parse(task_options_json) : {};
+  const { backbone, lora_rank } = TASK_DESCRIPTIONS.has(task_name) ? JSON.parse(task_options_json) : {};
   const requirements = {
     heic: PHOTO_TASKS.includes(task_name),
     timm: backbone?.library === "timm",
     transformers: backbone?.library === "transformers",
+    speech: task_name === "speech",
     peft: lora_rank > 0,
   };
   const extras = Object.keys(requirements).filter((name) => requirements[name]);
@@ -98,7 +104,7 @@ function createJoinSteps(page, { close_reason }) {
   const workArguments = isBuiltIn ? "DATA" : "DATA --task TASK";
   const layout = page.task_name === "photo-classes" ? " It has one subdirectory per class." : "";
   const createStep = (text, ...commands) =>
-    createElement("li", {}, text, ...commands.map((command) => createElement("pre", { tabindex: 0 }, command)));
+    createElement("li", {}, text, ...commands.map(createCommand));
   return [
     createElement(
       "ol",
@@ -113,8 +119,8 @@ function createJoinSteps(page, { close_reason }) {
 
 function createInterventions({ reverts, revert_count, exclusions, exclusion_count }) {
   const items = [
-    ...reverts.map(({ version, restored_version, explanation }) => {
-      const text = [createVersionLink(version), " restored ", createVersionLink(restored_version)];
+    ...reverts.map(({ version, restored_version, undo, explanation }) => {
+      const text = [createVersionLink(version), undo ? " undid " : " restored ", createVersionLink(undo?.version ?? restored_version)];
       return createItem(version, [createBadge("revert", "warning"), " ", ...text], createNote(explanation));
     }),
     ...exclusions.map(({ account_id, explanation }) =>
@@ -142,7 +148,8 @@ export function createHomePage(page, overview) {
     createSection("quality", ["Quality", "of the exported model, on held-out examples"], createChart(ledger.evaluations)),
     createSection("members", ["Now training"], panels.createMembers(ledger, overview)),
     createSection("windows", ["Open challenge windows"], panels.createWindows(ledger, overview)),
-    createSection("rejections", ["Rejections"], panels.createRejections(ledger, overview)),
+    createSection("refusals", ["Refusals", "the deposit returns"], panels.createRefusals(ledger, overview)),
+    createSection("rejections", ["Rejections", "the deposit is lost"], panels.createRejections(ledger, overview)),
     createSection("deferrals", ["Deferred turns", "the newest"], panels.createDeferrals(ledger, overview)),
     createSection("queue", ["Queue"], panels.createQueue(ledger, overview)),
     createSection("interventions", ["Reverts and exclusions"], createInterventions(page)),

@@ -17,6 +17,8 @@ const STALL_BADGES = {
   assignment: ["Stalled", "warning"],
   contributors: ["Waiting for contributors", ""],
 };
+const STOP_CODES = ["no_majority", "not_committing"];
+const STOP_TEXT = "The network has stopped, unless only this replica is cut off. No deposit is lost during an outage.";
 const SEARCH_HELP =
   "Enter at least 8 hexadecimal digits of an account id, a turn such as 12, or a version such as v7.";
 
@@ -26,7 +28,7 @@ let checkpoint = null;
 let updatedMs = performance.now();
 let conclusiveMs = -Infinity;
 let shownOverview = null;
-let createPage = () => []; // Maps an overview to the children of `main`.
+let createPage = createPendingPage; // Maps an overview to the children of `main`.
 let pageRequestCount = 0;
 
 async function fetchJson(path) {
@@ -42,6 +44,10 @@ async function fetchJson(path) {
   return body;
 }
 
+function createPendingPage({ replicas }) {
+  return createMessagePage(replicas.length ? "Loading" : "This page is unavailable until this replica answers.");
+}
+
 function showFreshness(text, tone) {
   const badge = getElement("freshness");
   if (badge.textContent !== text) badge.textContent = text;
@@ -55,11 +61,23 @@ function describeFreshness({ stall, lag_entry_count }) {
   return [`This view lags by ${formatNumber(lag_entry_count)} entries`, "warning"];
 }
 
-function showNotice({ stall, other_stalls }) {
-  const stalls = stall ? [stall, ...other_stalls] : [];
-  const lines = stalls.map(({ cause, code }) => createElement("p", {}, `${cause} [${code}]`));
-  patchChildren(getElement("notice"), lines);
-  getElement("notice").hidden = !stall;
+function describeOutage({ stall, replicas }) {
+  if (STOP_CODES.includes(stall?.code)) return STOP_TEXT;
+  const ids = [...replicas.keys()].filter((index) => !replicas[index]);
+  if (!ids.length) return "";
+  const subject = ids.length > 1 ? `Replicas ${ids.join(", ")} are` : `Replica ${ids[0]} is`;
+  return `${subject} unreachable. The network needs ${Math.floor(replicas.length / 2) + 1} of its ${replicas.length}.`;
+}
+
+function showNotice(id, lines) {
+  patchChildren(getElement(id), lines.map((line) => createElement("p", {}, line)));
+  getElement(id).hidden = !lines.length;
+}
+
+function showNotices(overview) {
+  const stalls = overview.stall ? [overview.stall, ...overview.other_stalls] : [];
+  showNotice("outage", [describeOutage(overview)].filter(Boolean));
+  showNotice("notice", stalls.map(({ cause, code }) => `${cause} [${code}]`));
 }
 
 // During an ordinary election, the page keeps the last conclusive state.
@@ -98,7 +116,7 @@ function storeOverview(overview) {
 function renderPage() {
   if (!shownOverview) return;
   const { ledger } = shownOverview;
-  showNotice(shownOverview);
+  showNotices(shownOverview);
   patchChildren(main, ledger ? createPage(shownOverview) : [createReplicaSection(shownOverview)]);
   if (!ledger) return;
   document.title = `${ledger.status.name} · Mirelay`;
@@ -140,7 +158,7 @@ async function updatePage() {
 
 async function showNewRoute() {
   pageRequestCount += 1;
-  createPage = () => createMessagePage("Loading");
+  createPage = createPendingPage;
   renderPage();
   main.focus({ preventScroll: true });
   scrollTo(0, 0);

@@ -1,5 +1,6 @@
 // Each function maps a response to the children of one panel.
 
+import { describeCause } from "./causes.js";
 import {
   createAccountLink,
   createBadge,
@@ -56,6 +57,7 @@ function findProgressReport(turn, { scheduler, stall }) {
 function getStatus(turn, overview) {
   const status = turn.settlement?.outcome ?? turn.state;
   if (turn.refusal && ["abandoned", "deferred"].includes(status)) return "refused";
+  if (status === "paid" && !turn.settlement.reward) return "no reward";
   if (status !== "training") return status;
   const report = findProgressReport(turn, overview);
   if (!report) return "assigned";
@@ -119,7 +121,7 @@ export function createChain(ledger, overview) {
     const label = turn.version ? createVersionLabel(turn.version, isUndone) : formatParent(turn, "v");
     return createElement(
       "li",
-      { class: tone, "data-key": turn.turn_id, title: turn.settlement?.explanation ?? "" },
+      { class: tone, "data-key": turn.turn_id, title: describeCause(turn) },
       createElement("strong", {}, label),
       createElement("span", {}, status),
       createTurnLink(turn.turn_id),
@@ -196,15 +198,20 @@ export function createDeferrals({ status }, overview) {
   return [createTable(["Turn", "Account", "Returns in"], rows), note];
 }
 
+function createFailureList(turns, overview, describeCost) {
+  return turns.map((turn) =>
+    createItem(turn.turn_id, [...createTurnHeading(turn, overview), describeCost(turn)], createNote(describeCause(turn))),
+  );
+}
+
 export function createRejections({ rejected_turns }, overview) {
   if (!rejected_turns.length) return [createNote("No recent turn was rejected or overturned.")];
-  return rejected_turns.map((turn) =>
-    createItem(
-      turn.turn_id,
-      [...createTurnHeading(turn, overview), ` forfeited ${formatNumber(turn.settlement.forfeited)}`],
-      createNote(turn.settlement.explanation),
-    ),
-  );
+  return createFailureList(rejected_turns, overview, (turn) => ` lost ${formatNumber(turn.settlement.forfeited)}`);
+}
+
+export function createRefusals({ refused_turns }, overview) {
+  if (!refused_turns.length) return [createNote("No recent turn was refused.")];
+  return createFailureList(refused_turns, overview, () => "");
 }
 
 export function createBooks({ status: { books } }) {
