@@ -10,16 +10,18 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.client.transfers import upload_segment
 from mirelay.protocol import commands
-from mirelay.protocol.api import JobKind, Presence, SlotState
+from mirelay.protocol.api import NO_TURN_ID, JobKind, Presence, SlotState
 from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ValidatorConfig
 from mirelay.protocol.signing import SigningKey
+from mirelay.protocol.steering import Steering
 from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.protocol.tls_contexts import create_client_context
 from mirelay.storage.keys import load_key
+from mirelay.validation.undo import subtract_delta
 from mirelay.weights.segment import apply_segments, encode_turn
 from tests.support.findings import FULL_SCORE, GATE_FINDINGS, HARM
 from tests.support.waiting import TIMEOUT_S
@@ -172,9 +174,10 @@ class ScriptedValidator(_Poller):
         )
         self._synchronizer = WeightsSynchronizer(self.client, cache_directory)
         self._offered_jobs = {}
+        self._ignored_kinds = {JobKind.EVALUATION, JobKind.STEERING}
 
     async def send_poll(self):
-        kinds = tuple(set(JobKind) - {JobKind.EVALUATION})
+        kinds = tuple(set(JobKind) - self._ignored_kinds)
         if job := await self.client.poll_job(kinds=kinds):
             self._offered_jobs[job.job_id] = job
 
@@ -209,6 +212,30 @@ class ScriptedValidator(_Poller):
         challenge_id = job.challenge and job.challenge.challenge_id
         await self.send_request(
             commands.ReportConfirmation(job.turn.turn_id, subject_hash, finding, challenge_id)
+        )
+
+    async def report_steering(self, revision, metric_data):
+        self._ignored_kinds.discard(JobKind.STEERING)
+        turn = (await self._wait_for_job(f"steering-{revision}-0-0")).turn
+        metric = await upload_segment(self.client, self.key, NO_TURN_ID, 0, metric_data)
+        steering = Steering(version=turn.version, metric=metric)
+        await self.send_request(
+            commands.ReportSteering(turn.turn_id, compute_subject_hash(turn), revision, 0, steering)
+        )
+        return metric
+
+    async def report_undo(self, turn_id, head_version):
+        """Subtract the whole delta, without a check."""
+        job = await self._wait_for_job(f"undo-{turn_id}-{head_version}-100")
+        turn, head_hash = job.turn, job.undo.head.weights_hash
+        versions = head_version, turn.parent_version, turn.version
+        head, parent, child = [await self._synchronizer.get_weights(item) for item in versions]
+        target = subtract_delta(head, parent, child, 1)
+        (segment,), weights = encode_turn(head, head_hash, NO_TURN_ID, target, 8)
+        blob = await upload_segment(self.client, self.key, NO_TURN_ID, head_version, segment)
+        subject = turn_id, compute_subject_hash(turn), head_version, head_hash
+        await self.send_request(
+            commands.ReportUndo(*subject, None, 100, (blob,), weights.compute_hash())
         )
 
     async def send_request(self, request):
