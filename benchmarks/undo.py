@@ -137,7 +137,7 @@ def run_attacks(scenario_path, data, checkpoint, seeds, attacks, delays, precisi
         scenario = import_scenario_model(scenario, directory := Path(name))
         workload = Workload("undo", scenario, directory, precision, prefix_cache)
         for seed in seeds:
-            relay = Relay(workload, RelayJob(seed=seed), directory)
+            relay = Relay(workload, RelayJob(seed=seed, recipe={"optimizer": "natural"}), directory)
             for attack in attacks or PASS_COUNTS:
                 run_attack(relay, attack, delays)
 

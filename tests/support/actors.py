@@ -24,7 +24,7 @@ from mirelay.storage.keys import load_key
 from mirelay.validation.undo import subtract_delta
 from mirelay.weights.segment import apply_segments, encode_turn
 from tests.support.findings import FULL_SCORE, GATE_FINDINGS, HARM
-from tests.support.waiting import TIMEOUT_S
+from tests.support.waiting import TIMEOUT_S, wait_until
 
 _POLL_INTERVAL_S = 0.1
 
@@ -174,10 +174,9 @@ class ScriptedValidator(_Poller):
         )
         self._synchronizer = WeightsSynchronizer(self.client, cache_directory)
         self._offered_jobs = {}
-        self._ignored_kinds = {JobKind.EVALUATION, JobKind.STEERING}
 
     async def send_poll(self):
-        kinds = tuple(set(JobKind) - self._ignored_kinds)
+        kinds = tuple(set(JobKind) - {JobKind.EVALUATION, JobKind.STEERING})
         if job := await self.client.poll_job(kinds=kinds):
             self._offered_jobs[job.job_id] = job
 
@@ -215,8 +214,9 @@ class ScriptedValidator(_Poller):
         )
 
     async def report_steering(self, revision, metric_data):
-        self._ignored_kinds.discard(JobKind.STEERING)
-        turn = (await self._wait_for_job(f"steering-{revision}-0-0")).turn
+        turn = (
+            await wait_until(lambda: self.client.poll_job(kinds=(JobKind.STEERING,)), bool)
+        ).turn
         metric = await upload_segment(self.client, self.key, NO_TURN_ID, 0, metric_data)
         steering = Steering(version=turn.version, metric=metric)
         await self.send_request(
