@@ -61,6 +61,9 @@ class LedgerChecker:
         self._weights_hashes = [genesis["weights_hash"]]
         self._lineages: list[frozenset[int]] = [frozenset()]  # The turn ids in each version.
         self._public_hashes = {genesis["weights"]["hash"]}
+        self._record_metric(genesis["task"].get("steering", {}))
+        self._undo_versions: set[int] = set()  # Those that await an undo.
+        self._undo_report: Json = {}  # The latest.
         self._amounts: Counter[str] = Counter()
         self._expected_transfers: Counter[tuple[str, str]] = Counter()  # Of the current entry.
         self._turns: dict[int, Json] = {}
@@ -110,7 +113,8 @@ class LedgerChecker:
             self._check("2: a revert voids the pipeline", not older, index)
         is_late = any(item <= entry["time_ms"] for item in self._release_times_ms.values())
         self._check("a deferred deposit does not return late", not is_late, index)
-        is_undone = self._lineages[-1].isdisjoint(self._upheld_ids)
+        remaining_ids = self._lineages[-1] & self._upheld_ids
+        is_undone = {self._turns[n]["version"] for n in remaining_ids} <= self._undo_versions
         is_undone &= all(self._turns[n].get("outcome") == "overturned" for n in self._upheld_ids)
         self._check("4: an upheld challenge undoes its turn", is_undone, index)
 
@@ -133,7 +137,11 @@ class LedgerChecker:
             case "fund_pool":
                 role = "operator"
                 self._expected_transfers["external", "reward_pool"] += request["amount"]
-            case "accept_restore":
+            case "report_steering":
+                role = "validator"
+            case "report_undo":
+                role, self._undo_report = "validator", request
+            case "accept_restore" | "undo_version" | "cancel_undo":
                 role = "operator"
             case "redeem_voucher":
                 voucher = json.loads(request["voucher"]["payload"])
@@ -157,6 +165,12 @@ class LedgerChecker:
                 self._terms = self._terms | {"is_next_release": True}
             case "parameters_changed":
                 self._terms = self._terms | event["parameters"]
+            case "steering_changed":
+                self._record_metric(event["steering"])
+            case "undo_requested":
+                self._undo_versions.add(event["undo"]["version"])
+            case "undo_cancelled":
+                self._undo_versions.remove(event["version"])
             case "turn_assigned":
                 turn = {"terms": self._terms, "assigned_index": entry["index"]}
                 turn |= self._labels.get(turn_id, {})
@@ -191,12 +205,17 @@ class LedgerChecker:
                 self.coverage[f"full pipeline: {verdict}"] += 1
             self._pending_ids.remove(turn_id)
 
+    def _record_metric(self, steering: Json) -> None:
+        if metric := steering.get("metric"):
+            self._public_hashes.add(metric["hash"])
+
     def _check_submission(self, event: Json, turn: Json) -> None:
         expected = (turn["account_id"], len(self._weights_hashes) - 1, self._weights_hashes[-1])
         self._check("2: a submission signs the head", turn.get("signed") == expected, event)
         is_first = not any("submission" in self._turns[item] for item in self._pending_ids)
         is_member = turn["turn_id"] in self._pending_ids
         self._check("2: one member submits at a time", is_first and is_member, event)
+        self._check("2: no turn submits during an undo", not self._undo_versions, event)
         turn["submission"] = event
 
     def _check_failure(self, event: Json, entry: Json, turn: Json) -> None:
@@ -261,9 +280,22 @@ class LedgerChecker:
             expected_hash = turn["submission"]["weights_hash"]
             self._public_hashes |= {blob["hash"] for blob in turn["submission"]["segments"]}
             turn["end_ms"] = entry["time_ms"] + turn["terms"]["window_ms"]
-            turn["accepted_index"] = entry["index"]
+            turn |= {"accepted_index": entry["index"], "version": event["version"]}
             self._lineages.append(self._lineages[-1] | {turn["turn_id"]})
+        elif inverse := event.get("inverse"):
+            report = self._undo_report
+            is_signed = (report.get("parent_version"), report.get("parent_hash")) == (
+                head,
+                self._weights_hashes[-1],
+            )
+            is_requested = inverse["version"] in self._undo_versions
+            expected_hash = report["weights_hash"] if is_signed and is_requested else None
+            self._undo_versions.discard(inverse["version"])
+            self._public_hashes |= {blob["hash"] for blob in inverse["segments"]}
+            self._lineages.append(self._lineages[-1] - {report.get("turn_id")})
+            self.coverage["inverse"] += 1
         else:
+            self._undo_versions.intersection_update(range(event["restored_version"] + 1))
             expected_hash = self._weights_hashes[event["restored_version"]]
             self._lineages.append(self._lineages[event["restored_version"]])
         self._check("2: weights are those submitted", event["weights_hash"] == expected_hash, event)

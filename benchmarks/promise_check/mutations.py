@@ -58,6 +58,7 @@ def _list_mutations(records: list[Json]) -> list[tuple[str, Json, Json]]:
     rejection, upheld = find_last(reason_code="hash_mismatch"), find_last(is_upheld=True)
     confirmation = find_last(type="confirmation_reported", challenge_id=upheld["challenge_id"])
     support = find_last(type="challenge_supported", challenge_id=upheld["challenge_id"])
+    revert = next(item for item in items if item.get("restored_version") is not None)
     last_request = find_last(type="request_applied")
     first_request = next(item for item in items if item.get("type") == "request_applied")
     deferral = next(item["deferral"] for item in items if item.get("type") == "turn_deferred")
@@ -91,6 +92,12 @@ def _list_mutations(records: list[Json]) -> list[tuple[str, Json, Json]]:
             find_last(type="role_changed", turn_id=paid["turn_id"]),
             find_last(type="turn_submitted", turn_id=paid["turn_id"]),
         ),
+        (
+            "2: no turn submits during an undo",
+            find_last(type="transfer", destination=f"reserved:{paid['turn_id']}"),
+            {"type": "undo_requested", "undo": {"version": 0}},
+        ),
+        ("2: weights are those submitted", revert, {"inverse": {"version": 1, "segments": []}}),
         ("2: only a parent with a child is stale", stale_reply, {"index": 1}),
         ("2: a revert voids the pipeline", find_last(reason_code="parent_reverted"), {"type": ""}),
         ("3: a replica is monotonic", head, {"index": 1}),

@@ -38,7 +38,7 @@ def is_backed_up(network, replica_id, blob):
 
 
 async def test_metric_is_kept_until_no_open_turn_has_it(start_network, tmp_path):
-    network = await start_network(3, window_ms=1)
+    network = await start_network(3, window_ms=400)
     holder, client = await network.add_contributor(), network.client
     with pytest.raises(RequestError, match="Turn 0 does not exist"):
         await upload_segment(holder.client, holder.key, NO_TURN_ID, 0, b"not a validator's")
@@ -58,6 +58,8 @@ async def test_metric_is_kept_until_no_open_turn_has_it(start_network, tmp_path)
     assert is_backed_up(network, replica_id, first)
     blob_count = (await client.get_replica_status(replica_id)).blob_count
     await network.validator.report_audit(open_turn.turn_id)
+    await network.wait_for_settlement(open_turn.turn_id)
+    await network.operator.set_paused(True)  # A disk records a commit with the next entry.
     await wait_until(
         lambda: client.get_replica_status(replica_id), lambda item: item.blob_count < blob_count
     )
@@ -67,7 +69,7 @@ async def test_metric_is_kept_until_no_open_turn_has_it(start_network, tmp_path)
 async def test_inverse_survives_a_lost_disk_and_the_export_lacks_the_undone_delta(
     start_network, tmp_path
 ):
-    network = await start_network(3, window_ms=1)
+    network = await start_network(3, window_ms=400)
     holder, client = await network.add_contributor(), network.client
     for _ in range(4):
         await network.pay_turn(holder)

@@ -71,6 +71,31 @@ def forfeit_on_one_statistical_test(run):
         event["reason_code"] = event["reason_code"].replace("norm_too_large", "harm")
 
 
+def append_inverse(run, percent):
+    head = run.find_events("version_accepted")[-1]
+    fields = {"version": head["version"] + 1, "parent_version": head["version"], "turn_id": None}
+    inverse = {"version": 1, "percent": percent, "segments": []}
+    run.entries[-1]["events"].append(head | fields | {"inverse": inverse})
+
+
+@expect_violation("check_inverses", "no report on the parent")
+def append_unsigned_inverse(run):
+    append_inverse(run, 100)
+
+
+@expect_violation("check_undone_turns", "subtracts more of 1")
+def subtract_delta_twice(run):
+    append_inverse(run, 75)
+    append_inverse(run, 50)
+
+
+@expect_violation("check_undone_turns", "submitted on the overturned versions [1]")
+def keep_overturned_version(run):
+    accepted = run.find_events("version_accepted")[0]
+    fields = {"turn_id": accepted["turn_id"], "outcome": "overturned"}
+    run.find_entry(accepted)["events"].append(run.find_events("turn_closed")[0] | fields)
+
+
 @expect_violation("check_single_child", "child of 0")
 def fork_lineage(run):
     run.find_events("version_accepted")[1]["parent_version"] = 0

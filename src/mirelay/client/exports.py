@@ -8,7 +8,7 @@ import os
 import shutil
 import tempfile
 import threading
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import BinaryIO
 
@@ -17,6 +17,7 @@ import msgspec
 from blake3 import blake3
 
 from mirelay.client.errors import InvalidResponseError, NetworkUnavailableError
+from mirelay.client.lineage_mean import LineageMean
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.protocol.api import MAX_PAGE_SIZE, Head
@@ -28,7 +29,7 @@ from mirelay.protocol.entries import (
 )
 from mirelay.protocol.records import Evaluation
 from mirelay.storage.files import is_special_file, open_output
-from mirelay.weights.model_weights import Weights, average_weights
+from mirelay.weights.model_weights import Weights
 from mirelay.weights.snapshot import write_weights
 
 _READER_CHECK_INTERVAL_S = 0.1
@@ -136,25 +137,19 @@ async def export_model(
 async def average_versions(
     synchronizer: WeightsSynchronizer, version: int, version_count: int
 ) -> tuple[Weights, tuple[int, ...]]:
-    lineage = await synchronizer.get_lineage(version, version_count)
-    versions = tuple(record.version for record in reversed(lineage))
-    loop = asyncio.get_running_loop()
-
-    def iterate_weights() -> Iterator[Weights]:
-        # One version at a time, because eight copies of a large model do not fit in memory.
-        for number in (*versions[:-1], version):  # A restore outlasts its archived source.
-            future = asyncio.run_coroutine_threadsafe(synchronizer.get_weights(number), loop)
-            try:
-                yield future.result()
-            except NetworkUnavailableError as error:
-                if number == version:
-                    raise
-                raise NetworkUnavailableError(
-                    f"The mean needs version {number}. If it is lost with an archive, export the "
-                    f"head alone with `--version {version}`. Cause: {error}"
-                ) from error
-
-    return await asyncio.to_thread(average_weights, iterate_weights()), versions
+    lineage, mean = (await synchronizer.get_lineage(version, version_count))[::-1], LineageMean()
+    for record in lineage[:-1]:
+        try:
+            weights = await synchronizer.get_weights(record.version)
+        except NetworkUnavailableError as error:
+            raise NetworkUnavailableError(
+                f"The mean needs version {record.version}. If it is lost with an archive, export "
+                f"the head alone with `--version {version}`. Cause: {error}"
+            ) from error
+        await asyncio.to_thread(mean.add_version, record, weights)
+    weights = await synchronizer.get_weights(version)  # A restore outlasts its archived source.
+    await asyncio.to_thread(mean.add_version, lineage[-1], weights)
+    return mean.get_weights(), tuple(record.version for record in lineage)
 
 
 async def _write_mean(

@@ -1,0 +1,64 @@
+"""The share and the check of an inverse, on a loss that is the squared distance to zero."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from mirelay.protocol.api import NO_TURN_ID, UndoTerms
+from mirelay.protocol.records import Version
+from mirelay.validation.undo import create_inverse, subtract_delta
+from mirelay.weights.manifest import Manifest, TensorRole, TensorSpec
+from mirelay.weights.model_weights import Weights
+from mirelay.weights.segment import create_child
+
+DELTA = np.random.default_rng(0).standard_normal((128, 128), np.float32)
+MANIFEST = Manifest(
+    (
+        TensorSpec("buffer", (1,), "float32", TensorRole.BUFFER),
+        TensorSpec("weight", DELTA.shape, "float32", TensorRole.PARAMETER),
+    )
+)
+RUNNER = SimpleNamespace(
+    compute_losses=lambda weights, _, indices: np.full(len(indices), np.mean(weights.parameters**2))
+)
+
+
+def create_weights(offset, delta_share, buffer=0):
+    tensors = {"weight": offset + delta_share * DELTA, "buffer": np.float32([buffer])}
+    return Weights.from_tensors(MANIFEST, tensors)
+
+
+def undo_delta(head, min_percent, max_percent=100):
+    terms = UndoTerms(Version(9, 8, head.compute_hash()), min_percent, max_percent)
+    parent, child = create_weights(1, 0), create_weights(1, 1)
+    return create_inverse(RUNNER, range(1024), terms, head, parent, child, np.random.default_rng(0))
+
+
+@pytest.mark.parametrize(
+    ("remaining_share", "min_percent", "max_percent", "expected_percent"),
+    [(1, 0, 100, 100), (0.5, 0, 100, 50), (0, 0, 100, 0), (0.5, 100, 100, 100), (1, 0, 40, 40)],
+)
+def test_share_has_the_lowest_loss_within_its_limits(
+    remaining_share, min_percent, max_percent, expected_percent
+):
+    head = create_weights(0.5, remaining_share)
+    inverse = undo_delta(head, min_percent, max_percent)
+    assert inverse.percent == expected_percent
+    child = create_child(
+        head, inverse.segments, parent_hash=head.compute_hash(), turn_id=NO_TURN_ID
+    )
+    assert child.compute_hash() == inverse.weights.compute_hash()
+    expected = create_weights(0.5, remaining_share - expected_percent / 100)
+    assert np.linalg.norm(child.parameters - expected.parameters) < 0.02 * np.linalg.norm(DELTA)
+
+
+@pytest.mark.parametrize(("offset", "is_kept"), [(1.01, True), (1.1, False)])
+def test_inverse_fails_only_if_the_parent_is_clearly_better(offset, is_kept):
+    assert (undo_delta(create_weights(offset, 1), 100) is not None) == is_kept
+
+
+@pytest.mark.parametrize(("head_buffer", "expected"), [(2, 1), (3, 3)])
+def test_buffer_returns_only_if_no_later_turn_has_replaced_it(head_buffer, expected):
+    versions = [create_weights(0, 0, buffer) for buffer in (head_buffer, 1, 2)]
+    assert subtract_delta(*versions, 1).buffers["buffer"] == expected

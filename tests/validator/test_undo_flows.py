@@ -1,0 +1,25 @@
+"""Undos and steering reports, with real replicas, validators and contributors."""
+
+from tests.contributor.network import BALANCE, run_network
+from tests.support.waiting import wait_until
+
+
+async def test_undo_and_steering_outlast_the_validator_and_the_replica(tmp_path, monkeypatch):
+    # The first turns of a new model depend on each other, so their inverse can fail its check.
+    monkeypatch.setattr("mirelay.validation.undo._MIN_LOSS_SHARE", float("inf"))
+    async with run_network(tmp_path, has_validator=False, lease_ms=100_000) as network:
+        client, options = network.client, network.create_options(turn_count=12)
+        account = await network.create_account(balance=4 * BALANCE)
+        async with network.run_validator():
+            while (await client.get_head()).version < 4:
+                await network.contribute(account, options)
+            steering = await wait_until(client.get_steering, lambda item: item.version)
+            assert steering.version == 4 and steering.metric and steering.limits_json
+        await network.operator.undo_version(3, "A late report of a backdoor.")
+        await network.stop_replica(0)
+        await network.start_replica(0)
+        async with network.run_validator():
+            turn = max(await network.contribute(account, options), key=lambda item: item.turn_id)
+        (inverse,) = await client.get_versions(5, 1)
+        assert (inverse.inverted_version, turn.parent_hash) == (3, inverse.weights_hash)
+        assert turn.submission is not None and turn.steering_revision == 1
