@@ -1,10 +1,14 @@
 """The scale of scores, and what the recent ones imply for the next turn (docs/pay.md)."""
 
+import math
+
 from mirelay.protocol.types import MICROS_PER_UNIT, Message
 
 MAX_LEVEL = 100
 LEVEL_MICROS = MICROS_PER_UNIT // MAX_LEVEL
-LEVELS_PER_STANDARD_ERROR = 2
+
+_LEVELS_PER_STANDARD_ERROR = 2
+_MIN_Z_SCORE = 0.1  # A delta that hardly changes the outputs stays below it.
 
 
 class PayOutlook(Message, frozen=True):
@@ -13,6 +17,14 @@ class PayOutlook(Message, frozen=True):
     is_suspended: bool  # Only exceptional turns are paid.
     example_count: int  # Of the latest score.
     required_example_count: int
+
+
+def convert_to_score_micros(z_score: float) -> int:
+    """Round up to a level, which bounds what a score reveals of the secret examples."""
+    if not z_score > _MIN_Z_SCORE:  # Also NaN.
+        return 0
+    level = _LEVELS_PER_STANDARD_ERROR * (z_score - _MIN_Z_SCORE)
+    return LEVEL_MICROS * math.ceil(min(level, MAX_LEVEL))
 
 
 def describe_pay_outlook(outlook: PayOutlook) -> str:

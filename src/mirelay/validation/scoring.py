@@ -3,26 +3,27 @@
 journal/pay-score.md compares the alternatives.
 """
 
+import dataclasses
 import math
 from typing import NamedTuple
 
 import numpy as np
+import torch
 
-from mirelay.protocol.pay import LEVEL_MICROS, LEVELS_PER_STANDARD_ERROR, MAX_LEVEL
+from mirelay.protocol.pay import convert_to_score_micros
 from mirelay.tasks.metric.metric import Metric
-from mirelay.tasks.runner import ModelRunner
-from mirelay.tasks.task import Dataset
+from mirelay.tasks.runner import Losses, ModelRunner
+from mirelay.tasks.task import Dataset, LossFunction
 from mirelay.validation.delta_history import DeltaHistory, Sketch
 from mirelay.validation.public_limits import GateLimits
 from mirelay.validation.secret_gradient import SecretGradient
 from mirelay.weights.model_weights import Weights
 
-_FORWARD_EXAMPLE_COUNT = 128
+_ANCHOR_EXAMPLE_COUNT, _PARENT_EXAMPLE_COUNT = 128, 64
 _RIDGE = 0.001  # Added to the Gram matrix of unit deltas, which may be linearly dependent.
 _MAX_COSINE = 0.85
-_MIN_DEVIATION_SHARE = 0.7  # Of the reference turn's. A smaller delta scores proportionally less.
+_MIN_DEVIATION_SHARE = 0.5  # Of the reference turn's. A smaller delta scores proportionally less.
 _PARENT_STANDARD_ERRORS = 1.5
-_MIN_SLOPE = 0.1  # In standard errors. A delta that hardly changes the outputs stays below it.
 
 
 class Measurement(NamedTuple):
@@ -37,21 +38,21 @@ class Measurement(NamedTuple):
     projection_error: float
     parent_slope: float
     deviation: float
-    """Of one example's slope."""
+    """Of one example's slope at the anchor. The next two are at a parent, where it is larger."""
+    parent_deviation: float
     reference_deviation: float
     example_count: int
 
     def compute_score_micros(self) -> int:
-        """Return the slope in standard errors, rounded up to a level."""
-        deviation = max(self.deviation, _MIN_DEVIATION_SHARE * self.reference_deviation)
-        error = math.hypot(deviation / math.sqrt(self.example_count), self.projection_error)
-        # The gradient predates the latest turns, so it also favours any imitation of their effect.
-        margin = _PARENT_STANDARD_ERRORS * self.deviation / math.sqrt(_FORWARD_EXAMPLE_COUNT)
-        slope = min(self.slope - max(self.repeated_slope, 0), self.parent_slope + margin)
-        if not (self.cosine < _MAX_COSINE and 0 < error < math.inf and slope > 0):  # Also NaN.
+        error = math.hypot(self.deviation / math.sqrt(self.example_count), self.projection_error)
+        if not (self.cosine < _MAX_COSINE and self.deviation > 0):
             return 0
-        level = min(LEVELS_PER_STANDARD_ERROR * (slope / error - _MIN_SLOPE), MAX_LEVEL)
-        return LEVEL_MICROS * max(math.ceil(level), 0)
+        # The gradient predates the latest turns, so it also favours any imitation of their effect.
+        margin = _PARENT_STANDARD_ERRORS * self.parent_deviation / math.sqrt(_PARENT_EXAMPLE_COUNT)
+        slope = min(self.slope - max(self.repeated_slope, 0), self.parent_slope + margin)
+        if self.parent_deviation < (minimum := _MIN_DEVIATION_SHARE * self.reference_deviation):
+            slope *= self.parent_deviation / minimum
+        return convert_to_score_micros(slope / error)
 
 
 def measure_turn(
@@ -77,14 +78,21 @@ def measure_turn(
     whitened = history.project_gradient(metric, gradient.calibrated)
     collision_rate = 1 / len(whitened) - 1 / len(delta)
 
-    indices = generator.permutation(len(secret_data))[:_FORWARD_EXAMPLE_COUNT]
-    seed, losses = int(generator.integers(1 << 32)), []
-    for scale in np.float32(-0.5), np.float32(0.5):
-        weights = parent.copy()
-        weights.parameters[:] += scale * delta
-        losses.append(runner.compute_losses(weights, secret_data, indices, seed=seed))
-    is_finite = np.isfinite(losses).all(axis=0)
-    slopes = np.subtract(*np.where(is_finite, losses, 0))
+    def measure_slopes(origin: Weights, compute_losses: LossFunction, count: int) -> Losses:
+        indices = generator.permutation(len(secret_data))[:count]
+        seed, masks, losses = int(generator.integers(1 << 62)), torch.Generator(), []
+        for scale in np.float32(-0.5), np.float32(0.5):
+            masks.manual_seed(seed)
+            parts = runner.map_batches(
+                dataclasses.replace(origin, parameters=origin.parameters + scale * delta),
+                runner.load_batches(secret_data, indices),
+                lambda model, batch: compute_losses(model, batch, masks),
+            )
+            losses.append(torch.cat(parts).double())
+        return (losses[0] - losses[1]).nan_to_num(0, 0, 0).numpy()
+
+    slopes = measure_slopes(gradient.anchor, gradient.compute_losses, _ANCHOR_EXAMPLE_COUNT)
+    parent_slopes = measure_slopes(parent, runner.task.compute_losses, _PARENT_EXAMPLE_COUNT)
     return Measurement(
         sketch=sketch,
         cosine=max(
@@ -94,8 +102,9 @@ def measure_turn(
         slope=-float(gradient.calibrated @ delta),
         repeated_slope=-float(whitened @ repeated),
         projection_error=repeated_norm * math.sqrt(collision_rate * float(whitened @ whitened)),
-        parent_slope=float(slopes.mean()),
+        parent_slope=float(parent_slopes.mean()),
         deviation=float(slopes.std()),
+        parent_deviation=float(parent_slopes.std()),
         reference_deviation=limits.slope_deviation,
         example_count=gradient.example_count,
     )

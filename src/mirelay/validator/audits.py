@@ -1,7 +1,6 @@
 """Scores accepted turns, against a history of all earlier deltas in the data directory."""
 
 import asyncio
-import secrets
 import sqlite3
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -32,11 +31,16 @@ class Auditor:
     """The history is a cache. A missing or damaged file is rebuilt by replaying every version."""
 
     def __init__(
-        self, client: NetworkClient, reader: VersionReader, lost_versions: LostVersions, path: Path
+        self,
+        client: NetworkClient,
+        reader: VersionReader,
+        lost_versions: LostVersions,
+        path: Path,
+        seed: int | None = None,
     ) -> None:
         self.is_replaying = False  # Audits would wait, so other validators should take them.
         self._client, self._reader, self._lost_versions = client, reader, lost_versions
-        self._path = path
+        self._path, self._generator = path, np.random.default_rng(seed)
         self._history: DeltaHistory | None = None
         self._lock = asyncio.Lock()
 
@@ -63,7 +67,7 @@ class Auditor:
                 parent_version=turn.parent_version,
                 parent=versions[0],
                 child=versions[1],
-                generator=np.random.default_rng(),
+                generator=self._generator,
             )
         score_micros, subject_hash = measurement.compute_score_micros(), compute_subject_hash(turn)
         return ReportAudit(turn.turn_id, subject_hash, score_micros, gradient.example_count)
@@ -119,7 +123,7 @@ class Auditor:
     def _open_history(self, metric: Metric) -> Iterator[DeltaHistory]:
         try:
             self._history = self._history or DeltaHistory(
-                metric.manifest.parameter_count, secrets.randbits(63), self._path
+                metric.manifest.parameter_count, int(self._generator.integers(1 << 63)), self._path
             )
             yield self._history
         except sqlite3.DatabaseError as error:

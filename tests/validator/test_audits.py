@@ -1,0 +1,100 @@
+"""No delta is paid twice, whatever happens to the validator or to the lineage."""
+
+import pytest
+
+from mirelay.client.errors import NetworkUnavailableError
+from mirelay.ledger import lineage
+from tests.validator.random_chain import RandomChain
+
+
+@pytest.fixture
+def chain(tmp_path):
+    return RandomChain(tmp_path)
+
+
+@pytest.mark.parametrize("event", ["none", "restart", "replacement"])
+async def test_no_combination_of_undone_deltas_is_paid(chain, event):
+    deltas, auditor = chain.append_versions(40)[8:], await chain.start_auditor()
+    chain.revert_version(9)
+    chain.append_versions(20)
+    if event == "replacement":
+        chain.path = chain.path.with_name("replacement.sqlite")
+    auditor = auditor if event == "none" else await chain.start_auditor()
+    for delta in 0.1 * deltas[0], deltas[1], sum(deltas), sum(deltas[2:7]):
+        assert await chain.score_delta(auditor, delta) == 0
+    honest_score = await chain.score_delta(auditor, chain.draw_delta())
+    for delta in deltas[8] + 4 * chain.draw_delta(0), sum(deltas[9:]) / 5 + chain.draw_delta(0):
+        assert await chain.score_delta(auditor, delta) < honest_score / 10
+
+
+async def test_old_deltas_are_not_paid_after_a_deep_revert(chain):
+    deltas, auditor = chain.append_versions(320), await chain.start_auditor()
+    chain.revert_version(21)
+    chain.append_versions(300)
+    for delta in deltas[0], deltas[19], deltas[20], deltas[319], sum(deltas[20:]):
+        assert await chain.score_delta(auditor, delta) == 0
+    assert await chain.score_delta(auditor, chain.draw_delta()) > 0
+
+
+async def test_sibling_of_an_undone_first_version_is_paid(chain):
+    auditor, shared_delta = await chain.start_auditor(), chain.draw_delta()
+    for _ in range(4):
+        assert await chain.score_delta(auditor, 1.2 * shared_delta + chain.draw_delta()) > 0
+        chain.revert_version(chain.state.head.version)
+
+
+async def test_restart_replays_only_the_new_versions(chain):
+    chain.append_versions(70)
+    assert not (await chain.start_auditor()).is_replaying
+    chain.append_versions(2)
+    chain.read_versions.clear()
+    await chain.start_auditor()
+    assert set(chain.read_versions) == {70, 71, 72}
+
+
+async def test_damaged_file_is_rebuilt(chain):
+    deltas = chain.append_versions(20)
+    chain.path.write_bytes(b"damaged" * 1000)
+    with pytest.raises(OSError, match="not a database"):
+        await chain.start_auditor()
+    assert await chain.score_delta(await chain.start_auditor(), deltas[0]) == 0
+
+
+async def test_versions_that_a_restored_backup_lacks_are_replaced(chain, tmp_path):
+    lost_delta = chain.append_versions(6)[-1]
+    await chain.start_auditor()
+    restored = RandomChain(tmp_path)
+    restored.append_versions(3)
+    restored.revert_version(3)
+    auditor = await restored.start_auditor()
+    assert await restored.score_delta(auditor, lost_delta) > 0
+    assert await restored.score_delta(auditor, lost_delta) == 0
+
+
+async def test_versions_after_lost_ones_are_still_compared(chain, monkeypatch):
+    monkeypatch.setattr(lineage, "CHECKPOINT_INTERVAL", 16)
+    deltas = chain.append_versions(40)
+    chain.revert_version(20)
+    chain.lost_versions, chain.archived_count = range(12, 16), 32
+    auditor = await chain.start_auditor()
+    for delta in deltas[9], deltas[16], deltas[30]:
+        assert await chain.score_delta(auditor, delta) == 0
+    assert await chain.score_delta(auditor, chain.draw_delta()) > 0
+
+
+async def test_audits_continue_if_only_a_restore_remains(chain):
+    chain.append_versions(32)
+    chain.revert_version(20)
+    chain.lost_versions, chain.archived_count = range(33), 33
+    auditor, delta = await chain.start_auditor(), chain.draw_delta()
+    assert await chain.score_delta(auditor, delta) > 0
+    assert await chain.score_delta(auditor, delta) == 0
+
+
+@pytest.mark.parametrize(("version", "archived_count"), [(5, 4), (35, 32)])
+async def test_unarchived_version_is_never_skipped(chain, version, archived_count):
+    chain.append_versions(40)
+    chain.revert_version(9)
+    chain.lost_versions, chain.archived_count = [version], archived_count
+    with pytest.raises(NetworkUnavailableError):
+        await chain.start_auditor()
