@@ -1,61 +1,46 @@
-"""A few accounts cannot move the scale of pay."""
+"""Which scores set the scale of pay."""
 
 import pytest
 
+from mirelay.ledger.overview import create_network_status
+from mirelay.protocol.pay import PayOutlook
 from tests.ledger.driver import WINDOW_MS, LedgerDriver
 
-HONEST_SCORE = 100_000
+HONEST_SCORE, HONEST_REWARD = 200_000, 22
 
 
-def run_turn(driver, key, score_micros):
-    driver.report_audit(turn_id := driver.complete_turn(key), score_micros)
-    driver.advance_time(WINDOW_MS)
+def run_group_turns(driver, account_count, turn_count, score_micros, example_count=1024):
+    """Return the reward of the last turn."""
+    keys = [driver.add_account() for _ in range(account_count)]
+    for index in range(turn_count):
+        turn_id = driver.complete_turn(keys[index % account_count])
+        driver.report_audit(turn_id, score_micros, example_count)
+        driver.advance_time(WINDOW_MS)
     return driver.state.turns[turn_id].audit.reward
 
 
-def run_group_turns(driver, account_count, turn_count, score_micros):
-    """Return the reward of the last turn."""
-    keys = [driver.add_account() for _ in range(account_count)]
-    return [
-        run_turn(driver, keys[index % account_count], score_micros) for index in range(turn_count)
-    ][-1]
-
-
-@pytest.mark.parametrize(
-    ("honest_count", "cheater_count", "expected_reward"),
-    [(1, 1, 5), (32, 11, 5)],
-)
-def test_accounts_with_most_turns_do_not_lower_the_scale(
-    honest_count, cheater_count, expected_reward
-):
+@pytest.mark.parametrize(("honest_count", "cheater_count"), [(1, 1), (32, 11)])
+def test_accounts_with_most_turns_hardly_lower_the_scale(honest_count, cheater_count):
     driver = LedgerDriver.create_funded()
-    assert run_group_turns(driver, honest_count, 32, HONEST_SCORE) == 50
-    assert run_group_turns(driver, cheater_count, 100, HONEST_SCORE // 10) == expected_reward
+    assert run_group_turns(driver, honest_count, 64, HONEST_SCORE) == HONEST_REWARD
+    assert run_group_turns(driver, cheater_count, 100, HONEST_SCORE // 4) == 0
 
 
-def test_accounts_with_the_latest_turns_do_not_raise_the_scale():
+def test_accounts_with_the_latest_turns_hardly_raise_the_scale():
     driver = LedgerDriver.create_funded()
     run_group_turns(driver, 32, 128, HONEST_SCORE)
-    run_group_turns(driver, 3, 32, 5 * HONEST_SCORE)
-    assert run_group_turns(driver, 1, 1, HONEST_SCORE) == 50
+    run_group_turns(driver, 3, 64, 5 * HONEST_SCORE)
+    assert run_group_turns(driver, 1, 1, HONEST_SCORE) >= 0.75 * HONEST_REWARD
 
 
-def test_many_accounts_with_few_turns_do_not_lower_the_scale():
+def test_scale_uses_neither_overturned_turns_nor_scores_of_earlier_rules():
     driver = LedgerDriver.create_funded()
-    run_group_turns(driver, 28, 28, HONEST_SCORE // 10)
-    run_group_turns(driver, 1, 64, HONEST_SCORE)
-    assert run_group_turns(driver, 1, 1, HONEST_SCORE // 10) == 5
-
-
-def test_scale_uses_neither_overturned_turns_nor_another_calibration():
-    driver = LedgerDriver.create_funded()
-    run_group_turns(driver, 8, 8, 5 * HONEST_SCORE)
-    driver.change_recipe(calibration_json='{"step_count": 2}')
+    run_group_turns(driver, 8, 8, 5 * HONEST_SCORE, example_count=0)
     run_group_turns(driver, 4, 4, HONEST_SCORE)
     for _ in range(4):
         driver.report_audit(turn_id := driver.complete_turn(driver.add_account()), 5 * HONEST_SCORE)
         driver.overturn_turn(turn_id)
-    assert run_group_turns(driver, 1, 1, HONEST_SCORE) == 50
+    assert run_group_turns(driver, 1, 1, HONEST_SCORE) == HONEST_REWARD
 
 
 @pytest.mark.xfail(
@@ -64,16 +49,14 @@ def test_scale_uses_neither_overturned_turns_nor_another_calibration():
 def test_sole_account_of_256_versions_does_not_lower_the_scale():
     driver = LedgerDriver.create_funded()
     run_group_turns(driver, 32, 32, HONEST_SCORE)
-    assert run_group_turns(driver, 1, 260, HONEST_SCORE // 10) == 5
+    assert run_group_turns(driver, 1, 260, HONEST_SCORE // 4) == 0
 
 
-def test_turn_that_is_overtaken_across_a_recalibration_keeps_its_scale():
-    driver = LedgerDriver.create_funded(pipeline_depth=2)
-    run_group_turns(driver, 8, 8, HONEST_SCORE)
-    turn_id = driver.start_turn(key := driver.add_account())
-    driver.change_recipe(calibration_json='{"step_count": 2}')
-    run_group_turns(driver, 1, 1, HONEST_SCORE)
-    driver.submit_turn(key, turn_id)
-    driver.report_gate(turn_id)
-    driver.report_audit(turn_id, HONEST_SCORE)
-    assert driver.state.turns[turn_id].reward == 50
+def test_status_reports_suspended_pay_until_the_secret_dataset_grows():
+    driver = LedgerDriver.create_funded()
+    assert create_network_status(driver.state).pay is None
+    assert run_group_turns(driver, 16, 16, 10_000) == 0
+    assert create_network_status(driver.state).pay == PayOutlook(True, 1024, 65_536)
+    run_group_turns(driver, 1, 1, 50_000, example_count=8192)
+    assert create_network_status(driver.state).pay is None
+    assert run_group_turns(driver, 1, 1, 50_000, example_count=8192) == HONEST_REWARD

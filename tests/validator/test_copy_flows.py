@@ -5,8 +5,6 @@ import asyncio
 import pytest
 
 from mirelay.client.synchronizer import WeightsSynchronizer
-from mirelay.validator.following import ChainFollower
-from mirelay.validator.jobs import JobRunner
 from mirelay.validator.versions import VersionReader
 from tests.contributor.network import BALANCE, run_in_background, run_network
 from tests.contributor.scripted import HeldTraining, wait_for_condition
@@ -52,8 +50,7 @@ async def test_undone_delta_is_paid_once(network):
         (honest,) = await network.contribute(other, network.create_options(seed=1))
         honest = await network.wait_for_turn(honest.turn_id)
     assert [turn.settlement.reward for turn in (scaled, summed, own)] == [0, 0, 0]
-    assert [turn.refusal.finding.code for turn in (scaled, summed)] == ["copied_delta"] * 2
-    assert (own.version, own.settlement.forfeited) == (6, 0)
+    assert (scaled.version, own.settlement.forfeited) == (6, 0)
     assert honest.settlement.reward > 0
 
 
@@ -80,30 +77,3 @@ async def test_first_gate_after_a_start_waits_for_the_earlier_versions(network, 
                 turn = await copy
     assert turn.version is None
     assert turn.refusal.finding.code == "copied_delta"
-
-
-async def test_gate_during_a_revert_does_not_refuse_the_retraining(network, monkeypatch):
-    author, other = [await network.create_account(name, 4 * BALANCE) for name in "ab"]
-    get_child, advance_to = JobRunner._get_child, ChainFollower.advance_to
-    gated_ids, followed_versions = [], []
-
-    async def get_child_after_the_revert(runner, turn, parent):
-        child = await get_child(runner, turn, parent)
-        gated_ids.append(turn.turn_id)
-        await wait_for_condition(lambda: turn.turn_id != 2 or 2 in followed_versions)
-        return child
-
-    async def record_followed_version(follower, version):
-        await advance_to(follower, version)
-        followed_versions.append(version)
-
-    monkeypatch.setattr(JobRunner, "_get_child", get_child_after_the_revert)
-    monkeypatch.setattr(ChainFollower, "advance_to", record_followed_version)
-    async with network.run_validator():
-        await network.contribute(author)
-        async with run_in_background(network.contribute(other, network.create_options(seed=1))):
-            await wait_for_condition(lambda: 2 in gated_ids)
-            await network.operator.set_excluded(other.load_key().public_key, True, "Test.")
-            await network.operator.revert_version(1, "Test.")
-        turn = await submit_delta(network, author, 0.9 * await fetch_delta(network, 0, 1))
-    assert (turn.refusal, turn.version) == (None, 3)

@@ -3,12 +3,10 @@
 import click
 from rich.filesize import decimal as format_size
 
-from mirelay.cli.contributor_text import format_stall, format_wait, wrap_text
+from mirelay.cli.contributor_text import describe_pay, format_stall, format_wait, wrap_text
 from mirelay.cli.privacy_text import list_privacy_notices
 from mirelay.contributor.check.findings import Finding, Verdict
 from mirelay.contributor.check.readiness import ReadinessReport
-from mirelay.protocol.network import Parameters
-from mirelay.protocol.pages import PaySummary
 
 _COLORS = {Verdict.OK: "green", Verdict.WARNING: "yellow", Verdict.FAILED: "red"}
 _FINDING_INDENT = " " * 20
@@ -29,7 +27,7 @@ def format_report(report: ReadinessReport) -> str:
         "\n".join(map(_format_finding, report.findings)),
         _format_section(
             "What you can earn and lose",
-            [*_list_payment_terms(report.parameters, report.pay), wait],
+            [*_list_payment_terms(report), wait],
         ),
         _format_section("What leaves this machine", _list_disclosures(report)),
         *(
@@ -54,24 +52,16 @@ def _format_section(title: str, items: list[str]) -> str:
     return "\n".join([click.style(title, bold=True), *lines])
 
 
-def _describe_pay(pay: PaySummary) -> str:
-    if not pay.settled_count:
-        return "No turn is settled yet. Most test networks paid about a fifth of that on average."
-    return (
-        f"Of this network's last {pay.settled_count} turns, {pay.paid_count} were paid, with a "
-        f"mean reward of {pay.rewards / max(pay.paid_count, 1):,.1f}, "
-        f"and {pay.forfeit_count} lost the deposit."
-    )
-
-
-def _list_payment_terms(parameters: Parameters, pay: PaySummary) -> list[str]:
+def _list_payment_terms(report: ReadinessReport) -> list[str]:
+    parameters = report.parameters
     return [
         f"A turn locks a deposit of {parameters.deposit} credits. If it is accepted, the deposit "
         f"returns with a reward of up to {parameters.max_reward}, after a challenge window of "
         f"{parameters.window_ms / 1000:,g} s. If it is rejected or overturned, you lose the "
         "deposit.",
-        f"{_describe_pay(pay)} The reward depends on what yours adds to the model, "
-        "relative to recent turns. A small or narrow dataset earns less, and can earn 0.",
+        describe_pay(report.pay, report.pay_outlook),
+        "The reward grows with the number of new examples in your turn, relative to recent turns. "
+        "A small or narrow dataset earns less, and can earn 0.",
         "A turn that you stop, that goes offline, that fails its self-check or that is refused "
         "costs nothing. After two of those in a row, the deposit returns later, and others "
         "get their turns first.",

@@ -13,6 +13,8 @@ from mirelay.contributor.terms import (
 from mirelay.protocol.evaluations import describe_evaluation
 from mirelay.protocol.network import CLIENT_VERSION
 from mirelay.protocol.overview import WaitEstimate
+from mirelay.protocol.pages import PaySummary
+from mirelay.protocol.pay import PayOutlook, describe_pay_outlook
 from mirelay.protocol.receipts import Statement, TurnReceipt, create_turn_receipt
 from mirelay.protocol.records import Turn, TurnState
 from mirelay.protocol.stalls import Stall
@@ -77,6 +79,17 @@ def format_stall(stall: Stall) -> str:
     return f"{stall.cause}{warning} [{stall.code}]"
 
 
+def describe_pay(pay: PaySummary, outlook: PayOutlook | None) -> str:
+    if not pay.settled_count:
+        return "No turn is settled yet. The mean reward is about a fifth of the maximum."
+    text = (
+        f"Of this network's last {pay.settled_count} turns, {pay.paid_count} were paid, with a "
+        f"mean reward of {pay.rewards / max(pay.paid_count, 1):,.1f}, "
+        f"and {pay.forfeit_count} lost the deposit."
+    )
+    return f"{text} {describe_pay_outlook(outlook)}" if outlook else text
+
+
 def format_status(status: AccountStatus) -> str:
     """The summary is last, because the receipts fill more than a screen."""
     account, deposit = status.account, status.parameters.deposit
@@ -90,12 +103,17 @@ def format_status(status: AccountStatus) -> str:
         f"Balance: {account.balance} credits, and {account.sponsored_balance} sponsored credits",
         f"Queue:   {queue}; {status.ticket_count} tickets in total",
     ]
+    if (position := status.position) and status.wait:
+        wait = format_wait(status.wait) if position.is_online else "no turn starts while offline"
+        lines.append(f"Wait:    position {position.senior_count + 1:,}; {wait}")
     if turn_ids := ", ".join(map(str, status.undone_turn_ids)):
         lines.append(f"Undone:  the version of turn {turn_ids}. That does not affect payment.")
     if account.exclusion_reason is not None:
         lines.append(f"The operator has excluded this account: {account.exclusion_reason!r}")
     if status.close_reason is not None:
         return "\n".join([*lines, describe_closure(status.close_reason)])
+    if status.pay is not None:
+        lines.append(wrap_text(describe_pay(status.pay, status.pay_outlook), "Pay:     ", " " * 9))
     if status.evaluation is not None:
         lines.append(f"Model:   {describe_evaluation(status.evaluation)}")
     if status.parameters.min_client_version > CLIENT_VERSION:

@@ -16,7 +16,9 @@ from mirelay.protocol.api import Account
 from mirelay.protocol.commands import LeaveQueue, WithdrawCredits
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Parameters
-from mirelay.protocol.overview import Overview
+from mirelay.protocol.overview import Overview, WaitEstimate
+from mirelay.protocol.pages import PaySummary, QueuePosition
+from mirelay.protocol.pay import PayOutlook
 from mirelay.protocol.payout_references import require_valid_reference, seal_reference
 from mirelay.protocol.receipts import Statement, TurnReceipt
 from mirelay.protocol.records import Evaluation, Withdrawal
@@ -40,6 +42,10 @@ class AccountStatus(Message, frozen=True):
     receipts: tuple[TurnReceipt, ...]  # Of the recent turns, oldest first.
     undone_turn_ids: tuple[int, ...]  # The account's open turns whose version left the lineage.
     stall: Stall | None  # None while the chain advances.
+    pay: PaySummary | None = None
+    pay_outlook: PayOutlook | None = None
+    position: QueuePosition | None = None  # None without a ticket or a leader, like the wait.
+    wait: WaitEstimate | None = None
 
 
 class _PendingWithdrawal(StateFile, frozen=True):
@@ -99,6 +105,7 @@ async def _fetch_status(
     receipts = (await client.get_statement(account_id)).recent_receipts if account.turn_ids else ()
     open_turn_ids = {receipt.turn_id for receipt in receipts if not receipt.is_final}
     undone_turn_ids = overview.ledger.undone_turn_ids if overview.ledger else ()
+    page = await client.get_account_page(account_id) if account.ticket else None
     return AccountStatus(
         network_name=genesis.name,
         network_id=client.network_id,
@@ -114,6 +121,10 @@ async def _fetch_status(
         receipts=receipts[::-1],
         undone_turn_ids=tuple(sorted(open_turn_ids.intersection(undone_turn_ids))),
         stall=overview.stall,
+        pay=(await client.get_network_page()).pay,
+        pay_outlook=status.pay,
+        position=page.position if page else None,
+        wait=page.wait if page else None,
     )
 
 

@@ -17,6 +17,7 @@ from mirelay.contributor.work import InsufficientDataError, WorkOptions
 from mirelay.protocol.network import Parameters
 from mirelay.protocol.overview import WaitEstimate
 from mirelay.protocol.pages import PaySummary
+from mirelay.protocol.pay import PayOutlook
 from mirelay.protocol.stalls import Stall
 from mirelay.protocol.types import Message
 from mirelay.tasks.available_memory import measure_available_memory_bytes
@@ -32,6 +33,7 @@ class ReadinessReport(Message, frozen=True):
     turn_bytes: int
     parameters: Parameters
     pay: PaySummary
+    pay_outlook: PayOutlook | None = None
 
 
 class ReadinessCheck:
@@ -83,6 +85,7 @@ class ReadinessCheck:
             turn_bytes=link_requirements.turn_bytes,
             parameters=parameters,
             pay=(await client.get_network_page()).pay,
+            pay_outlook=(await client.get_status()).pay,
         )
 
     async def _assess_practice(
