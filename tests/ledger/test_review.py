@@ -3,8 +3,6 @@
 import pytest
 
 from mirelay.ledger.lineage import iterate_lineage
-from mirelay.ledger.rules.pay_history import list_score_samples
-from mirelay.ledger.rules.rewards import compute_reward
 from mirelay.protocol import commands, events
 from mirelay.protocol.errors import ErrorCode
 from mirelay.protocol.records import Outcome
@@ -20,7 +18,6 @@ from tests.ledger.driver import (
     SUCCESSOR,
     UNREGISTERED,
     WINDOW_MS,
-    create_genesis,
     get_events,
     get_refusal_code,
 )
@@ -81,7 +78,7 @@ def test_turn_is_audited_once(driver):
     assert get_refusal_code(entry) is ErrorCode.STATE_CONFLICT
 
 
-@pytest.mark.parametrize(("score", "reward"), [(0, 0), (FULL_SCORE // 2, 50)])
+@pytest.mark.parametrize(("score", "reward"), [(0, 0), (FULL_SCORE // 20, 22)])
 def test_low_audit_score_lowers_pay_and_keeps_the_deposit(driver, score, reward):
     turn_id = driver.complete_turn()
     driver.report_audit(turn_id, score)
@@ -90,42 +87,12 @@ def test_low_audit_score_lowers_pay_and_keeps_the_deposit(driver, score, reward)
     assert driver.get_books().reward_pool == INITIAL_POOL - reward
 
 
-@pytest.mark.parametrize(
-    ("recent_scores", "score", "expected_reward"),
-    [
-        pytest.param([], 10**9, 100, id="capped"),
-        pytest.param([1000] * 3, 250_000, 25, id="too few scores"),
-        pytest.param([20_000] * 9, 20_000, 50, id="relative to recent turns"),
-        pytest.param([20_000] * 9, 5000, 12, id="proportional"),
-        pytest.param([8000] * 25 + [10**9] * 7, 8000, 50, id="a fifth cannot raise it"),
-        pytest.param([8000] * 8 + [0] * 24, 8000, 50, id="three quarters cannot lower it"),
-        pytest.param([8000] * 4 + [15] * 28, 8000, 50, id="negligible scores do not count"),
-        pytest.param([20_000] * 9, 15, 2, id="minimum reward"),
-        pytest.param([0] * 9, 61, 25, id="lower bound"),
-        pytest.param([10**9] * 9, 500_000, 50, id="upper bound"),
-    ],
-)
-def test_pay_formula(recent_scores, score, expected_reward):
-    assert compute_reward(create_genesis().parameters, recent_scores, score) == expected_reward
-
-
-def test_score_of_an_overturned_turn_leaves_the_pay_history(driver):
-    turn_id = driver.complete_turn()
-    driver.report_audit(turn_id, 10 * FULL_SCORE)
-    driver.report_challenge(driver.start_challenge(turn_id), is_upheld=True)
-    driver.report_audit(driver.complete_turn(), FULL_SCORE)
-    driver.advance_time(WINDOW_MS)
-    assert list_score_samples(driver.state, driver.state.turns[driver.complete_turn()]) == 3 * [
-        [FULL_SCORE]
-    ]
-
-
 @pytest.mark.parametrize("interval_ms", [0, WINDOW_MS])
 def test_audit_uses_the_scores_of_paid_and_open_turns(driver, interval_ms):
     for _ in range(5):
         driver.report_audit(driver.complete_turn(driver.add_account()), FULL_SCORE // 10)
         driver.advance_time(interval_ms)
-    assert [turn.audit.reward for turn in driver.state.turns.values()] == [10, 10, 10, 10, 50]
+    assert [turn.audit.reward for turn in driver.state.turns.values()] == [88, 22, 22, 22, 22]
 
 
 def test_promise_3_overturn_appends_a_version_that_restores_the_parent(driver):

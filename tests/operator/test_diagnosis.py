@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from mirelay.operator.diagnosis import CERTIFICATE_WARNING_S, list_findings
 from mirelay.operator.health import LedgerStop, NetworkHealth, ReplicaHealth
 from mirelay.protocol import api
+from mirelay.protocol.pay import PayOutlook
 from tests.ledger.driver import MAX_UPLOAD_BYTES, create_genesis
 
 NOW_S = 10**9
@@ -47,6 +48,8 @@ def list_codes(health):
         ("network", {"close_reason": "", "ticket_count": 0}, "CLOSED"),
         ("network", {"books": replace(BOOKS, reward_pool=99)}, "POOL_EMPTY"),
         ("network", {"books": replace(BOOKS, reward_pool=100)}, "pool_low"),
+        ("network", {"pay": PayOutlook(False, 1024, 4096)}, "pay_uneven"),
+        ("network", {"pay": PayOutlook(True, 1024, 4096)}, "pay_suspended"),
         ("network", {"parameters": replace(NETWORK.parameters, max_version=3)}, "MAX_VERSION"),
         ("network", {"audit_backlog": 5}, "AUDIT_BACKLOG"),
         ("network", {"ticket_count": 0}, "QUEUE_EMPTY"),

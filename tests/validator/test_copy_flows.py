@@ -7,7 +7,7 @@ import pytest
 from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.validator.versions import VersionReader
 from tests.contributor.network import BALANCE, run_in_background, run_network
-from tests.contributor.scripted import HeldTraining, wait_for_condition
+from tests.contributor.scripted import HeldTraining
 
 
 @pytest.fixture

@@ -10,9 +10,10 @@ import pytest
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.validator import lost_versions
 from mirelay.validator.versions import RecentWeights, VersionReader
-from tests.validator import test_audits
+from tests.validator import test_following
+from tests.validator.test_lost_undone_versions import lose_versions
 
-chain = test_audits.chain
+chain = test_following.chain
 VERSION_COUNT = 12
 READ_DELAY_S = 0.1
 
@@ -26,7 +27,7 @@ def reduce_budget(monkeypatch):
 
 async def read_versions(chain, directory, archived_count=128, weights_bytes=1):
     """Read each version with a new reader, and expect its weights."""
-    chain.archived_count = archived_count
+    lose_versions(chain, [], archived_count)
     lost = lost_versions.LostVersions(chain)
     for version in range(VERSION_COUNT):
         reader = VersionReader(chain, directory, RecentWeights(weights_bytes), lost)

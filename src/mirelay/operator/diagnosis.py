@@ -11,6 +11,7 @@ from mirelay.client.overviews import fetch_conclusive_result
 from mirelay.operator.estimates import compute_daily_turn_count
 from mirelay.operator.health import LAG_REMEDY, NetworkHealth, fetch_network_health
 from mirelay.protocol.api import NetworkStatus, SchedulerStatus
+from mirelay.protocol.pay import PayOutlook
 from mirelay.protocol.stalls import Stall, list_stalls
 from mirelay.protocol.tokens import Invite
 
@@ -78,6 +79,7 @@ def list_findings(health: NetworkHealth, wall_time_s: float) -> list[Finding]:
     findings += _check_replicas(health, wall_time_s)
     if health.network is not None:
         findings += _check_pool(health.network)
+        findings += _check_pay(health.network.pay)
     if health.scheduler is not None:
         findings += _check_validators(health.scheduler, wall_time_s)
     return sorted(findings, key=lambda finding: not finding.is_blocking)
@@ -167,6 +169,19 @@ def _check_pool(status: NetworkStatus) -> Iterator[Finding]:
     if status.close_reason is None and 0 < turn_count < compute_daily_turn_count(parameters):
         cause = f"The reward pool has {pool:,} credits, which pay for {turn_count:,} turns."
         yield Finding("pool_low", False, cause, _REMEDIES["pool_empty"])
+
+
+def _check_pay(outlook: PayOutlook | None) -> Iterator[Finding]:
+    if outlook is not None:
+        state = "suspended" if outlook.is_suspended else "uneven"
+        yield Finding(
+            f"pay_{state}",
+            False,
+            f"Pay is {state}, because {outlook.example_count:,} secret examples are too few to "
+            "distinguish recent turns from noise.",
+            f"Add about {outlook.required_example_count - outlook.example_count:,} examples with "
+            "`mirelay network rotate-secret`. If the model no longer improves, close the network.",
+        )
 
 
 def _check_validators(scheduler: SchedulerStatus, wall_time_s: float) -> Iterator[Finding]:

@@ -104,14 +104,16 @@ class Auditor:
                 np.subtract(child.parameters, parent.parameters, out=delta)
             if record.restored_version is not None:
                 history.mark_undone(record.restored_version + 1, record.version)
+            if record.inverted_version:
+                history.mark_undone(record.inverted_version, record.inverted_version)
             sketch, is_undone = history.create_sketch(metric, delta), record.turn_id is None
             history.add_sketch(record.version, sketch, record.weights_hash, is_undone=is_undone)
 
         await asyncio.to_thread(add_delta)
 
     async def _find_weights(self, record: Version) -> Weights | None:
-        """Return None if the archive has lost them."""
-        if not self._lost_versions.propagate_loss(record):
+        """Return None if the archive has lost them. A restore has a snapshot of its own."""
+        if record.restored_version is not None or not self._lost_versions.propagate_loss(record):
             try:
                 return (await self._reader.get_weights(record.version, record.weights_hash)).weights
             except NetworkUnavailableError:

@@ -8,7 +8,6 @@ from mirelay.ledger.state import LedgerState
 from mirelay.protocol.pay import PayOutlook
 from mirelay.protocol.records import Outcome, Turn
 
-_SEARCHED_VERSION_COUNT = 256
 _MIN_QUOTA = 2  # Scores per account.
 
 
@@ -29,7 +28,7 @@ def _derive_balanced_scale(state: LedgerState, last_version: int) -> PayScale:
         counts[account_id] += 1
         ranked_scores.append((max(counts[account_id], _MIN_QUOTA), score_micros))
     ranked_scores.sort(key=lambda item: item[0])
-    return derive_pay_scale([score for _, score in ranked_scores[:PAY_HISTORY_LENGTH]])
+    return derive_pay_scale([score for _, score in reversed(ranked_scores)])
 
 
 def _iterate_scores(state: LedgerState, last_version: int) -> Iterator[tuple[str, int, int]]:
@@ -38,7 +37,7 @@ def _iterate_scores(state: LedgerState, last_version: int) -> Iterator[tuple[str
     Scores of earlier rules have no `example_count`, and those of a much smaller sample are lower.
     """
     max_count = 0
-    for version in reversed(range(last_version + 1)[-_SEARCHED_VERSION_COUNT:]):
+    for version in reversed(range(last_version + 1)[-PAY_HISTORY_LENGTH:]):
         if (turn_id := state.versions[version].turn_id) is None:
             continue
         turn = state.turns[turn_id]

@@ -6,7 +6,7 @@ from typing import NamedTuple
 from mirelay.protocol.pay import LEVEL_MICROS, MAX_LEVEL, PayOutlook
 from mirelay.protocol.types import MICROS_PER_UNIT
 
-PAY_HISTORY_LENGTH = 64
+PAY_HISTORY_LENGTH = 256
 
 # Shares of `max_reward`.
 _MEAN_SHARE_MICROS, _MIN_SHARE_MICROS = 220_000, 50_000
@@ -19,7 +19,7 @@ _EVEN_SHAPES = ((2, 0), (3, 0))
 _UNEVEN_SHAPES = ((4, 0), (4, 1), (4, 2), (4, 3), (4, 4))
 _SUSPENDED_SHAPE = (4, 8)
 
-_MIN_HISTORY_LENGTH = 8
+_MIN_SAMPLE_SIZE, _MAX_SAMPLE_SIZE = 8, 64
 _MEASURABLE_LEVEL = 5
 _MAX_MEDIAN_WITHOUT_THRESHOLD = 3
 _EXAMPLE_COUNT_STEP, _MAX_EXAMPLE_FACTOR = 1024, 64
@@ -47,9 +47,15 @@ class PayScale(NamedTuple):
 
 
 def derive_pay_scale(recent_scores_micros: Sequence[int]) -> PayScale:
-    """Select the first shape under which noise earns at most `_MAX_NOISE_PERCENT`."""
-    levels = sorted(map(_get_level, recent_scores_micros[-PAY_HISTORY_LENGTH:]))
-    levels += [max([_MEASURABLE_LEVEL, *levels])] * (_MIN_HISTORY_LENGTH - len(levels))
+    """Select the first shape under which noise earns at most `_MAX_NOISE_PERCENT`.
+
+    The newest score comes last.
+    """
+    levels = list(map(_get_level, recent_scores_micros[-_MAX_SAMPLE_SIZE:]))
+    # The first scores of a chain can be ten times as high as those that follow.
+    newest = levels[-max(len(recent_scores_micros) // 4, _MIN_SAMPLE_SIZE) :]
+    levels = sorted(level for level in levels if level <= max(*newest, 2 * _MEASURABLE_LEVEL))
+    levels += [max([_MEASURABLE_LEVEL, *levels])] * (_MIN_SAMPLE_SIZE - len(levels))
     # While scores are high, a delta that is derived from public versions reaches a share of them.
     min_threshold = (levels[len(levels) // 2] - _MAX_MEDIAN_WITHOUT_THRESHOLD) // 2
     for shape in (*_EVEN_SHAPES, *_UNEVEN_SHAPES, _SUSPENDED_SHAPE):
@@ -62,7 +68,8 @@ def derive_pay_scale(recent_scores_micros: Sequence[int]) -> PayScale:
 
 
 def _compute_shares(levels: Sequence[int], exponent: int, threshold: int) -> list[int]:
-    total = sum(level**exponent for level in levels if level > threshold) or 1
+    max_level = max(2 * levels[len(levels) // 2], 2 * _MEASURABLE_LEVEL)  # For the scale.
+    total = sum(min(level, max_level) ** exponent for level in levels if level > threshold) or 1
     shares = (
         _MEAN_SHARE_MICROS * len(levels) * level**exponent // total
         for level in range(threshold + 1, MAX_LEVEL)
