@@ -1,4 +1,4 @@
-"""`set`, `set-recipe` and `recalibrate` commit only what honest turns can pass."""
+"""`set` and `set-recipe` commit only what honest turns can pass."""
 
 import dataclasses
 from contextlib import asynccontextmanager
@@ -8,14 +8,12 @@ from msgspec.structs import replace
 
 from mirelay.operator import recipes
 from mirelay.operator.initial_model import calibrate_model
-from mirelay.operator.recipes import change_recipe, fetch_recipe, recalibrate_network
+from mirelay.operator.recipes import change_recipe, fetch_recipe
 from mirelay.protocol.commands import ChangeRecipe
 from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.signing import SigningKey
 from mirelay.simulation.cluster.local import reserve_replicas
-from mirelay.validation import calibrator
-from mirelay.validation.calibration import CalibrationError
 from tests.operator.regression_network import write_regression_specification
 from tests.support.networks import connect_network, run_cluster, run_replicas
 
@@ -37,42 +35,29 @@ async def run_regression_network(directory, tensor_count=0, worker_count=None, *
                 yield network
 
 
-async def run_recalibration(network, **values):
-    paths = {f"{name}_data": network.directory / f"{name}.npy" for name in ("training", "secret")}
-    return await recalibrate_network(network.operator, values, "", step_count=12, **paths)
+async def measure_recipe(network, **values):
+    path = network.directory / "secret.npy"
+    return await change_recipe(network.operator, values, "", secret_data=path, step_count=12)
 
 
 async def test_new_optimizer_gets_its_own_learning_rate(tmp_path):
     recipe = {"optimizer": "muon", "learning_rate": 0.007}  # The search never gives this rate.
     async with run_regression_network(tmp_path, recipe=recipe) as network:
-        assert (await run_recalibration(network, optimizer="muon")).current.learning_rate == 0.007
-        assert (await run_recalibration(network, optimizer="adamw")).current.learning_rate != 0.007
-        assert (await run_recalibration(network, optimizer="task")).current.learning_rate is None
-        assert (await run_recalibration(network, optimizer="adamw")).current.learning_rate > 0
+        assert (await measure_recipe(network, optimizer="muon")).current.learning_rate == 0.007
+        assert (await measure_recipe(network, optimizer="adamw")).current.learning_rate != 0.007
+        assert (await measure_recipe(network, optimizer="task")).current.learning_rate is None
+        assert (await measure_recipe(network, optimizer="adamw")).current.learning_rate > 0
 
 
-async def test_recalibration_keeps_empty_label_counts(tmp_path, monkeypatch):
+async def test_measurement_keeps_empty_label_counts(tmp_path, monkeypatch):
     async with run_regression_network(tmp_path) as network:
         monkeypatch.setattr("mirelay.tasks.recipe_fitting.count_labels", lambda *_: (5, 5))
-        change = await run_recalibration(network)
+        change = await measure_recipe(network)
         assert change.current == change.previous
-        assert (await run_recalibration(network, label_counts="[]")).current.label_counts == ()
+        assert (await measure_recipe(network, label_counts="[]")).current.label_counts == ()
 
 
-async def test_limits_that_refuse_children_of_the_head_are_not_committed(tmp_path, monkeypatch):
-    def calibrate_gate(*arguments, **options):
-        result = original_function(*arguments, **options)
-        return result._replace(calibration=replace(result.calibration, curvature_per_norm=1e6))
-
-    original_function = calibrator.calibrate_gate
-    async with run_regression_network(tmp_path) as network:
-        monkeypatch.setattr(calibrator, "calibrate_gate", calibrate_gate)
-        with pytest.raises(CalibrationError, match="5 as no_benefit"):
-            await run_recalibration(network)
-        assert (await network.client.get_status()).recipe_revision == 0
-
-
-async def test_rotation_during_a_recalibration_fails_it(tmp_path, monkeypatch):
+async def test_rotation_during_a_measurement_fails_it(tmp_path, monkeypatch):
     async def rotate_and_load_task(operator, client):
         await operator.rotate_secret("7" * 64)
         return await original_function(operator, client)
@@ -81,14 +66,14 @@ async def test_rotation_during_a_recalibration_fails_it(tmp_path, monkeypatch):
     monkeypatch.setattr(recipes, "_load_task", rotate_and_load_task)
     async with run_regression_network(tmp_path) as network:
         with pytest.raises(ConfigError, match="secret_data_hash changed"):
-            await run_recalibration(network)
+            await measure_recipe(network)
 
 
-async def test_untested_learning_rate_needs_a_recalibration(tmp_path):
+async def test_untested_learning_rate_needs_a_measurement(tmp_path):
     async with run_regression_network(tmp_path) as network:
         await change_recipe(network.operator, {"learning_rate": "0.005"}, "")
         for rate in ("0.009", "1e-09"):
-            with pytest.raises(ConfigError, match=f"recalibrate learning_rate={rate}"):
+            with pytest.raises(ConfigError, match=f"learning_rate={rate} .*--secret-data"):
                 await change_recipe(network.operator, {"learning_rate": rate}, "")
         assert (await fetch_recipe(network.operator)).learning_rate == 0.005
 

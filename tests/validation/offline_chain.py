@@ -1,23 +1,31 @@
-"""A small classification task, and calibrated chains that are built once per test process."""
+"""A small classification task, and gated chains that are built once per test process."""
 
+import copy
 import dataclasses
 import functools
-import math
 
 import numpy as np
 import torch
 from torch import nn
 from torch.nn import functional
 
+from mirelay.tasks.metric.measurement import measure_metric
 from mirelay.tasks.recipe_fitting import fit_recipe
+from mirelay.tasks.recipe_training import train_recipe_turn
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import TrainingRecipe
-from mirelay.validation.calibration import adapt_calibration
-from mirelay.validation.calibrator import calibrate_gate
-from mirelay.validation.gate import check_submission
-from mirelay.validation.output_cache import HashedWeights, OutputCache
-from mirelay.validation.score import score_turn
-from mirelay.validation.warmup import CollectionSampler, WarmupTrainer
+from mirelay.validation.public_checks import ROUNDING_TOLERANCE, check_public_limits, measure_delta
+from mirelay.validation.public_limits import adapt_limits
+from mirelay.validation.recent_copies import COPY_VERSION_COUNT
+from mirelay.validation.references import measure_limits
+from mirelay.validation.secret_checks import SecretChecker
+from mirelay.validation.secret_gradient import (
+    ANCHOR_VERSION_COUNT,
+    GRADIENT_INTERVAL,
+    compute_secret_gradient,
+)
+from mirelay.weights.model_weights import average_weights
+from mirelay.weights.segment import encode_turn
 from tests.tasks.example_tasks import MaskedAutoencoderTask, VectorDataset
 
 STEP_COUNT = 24
@@ -64,62 +72,88 @@ class ClusterTask:
         return functional.cross_entropy(model(batch["vectors"]), batch["labels"], reduction="none")
 
 
-def run_calibration(task, dataset_type=ClusterDataset, **overrides):
-    arguments = {
-        "training_data": dataset_type(1, 8192),
-        "secret_data": dataset_type(2, 1024),
-        "turn_seconds": math.inf,
-        "bits_per_parameter": BITS_PER_PARAMETER,
-        "seed": 0,
-        "step_count": STEP_COUNT,
-    } | overrides
-    runner = ModelRunner(task)
-    recipe = fit_recipe(runner, arguments["training_data"], {}, seed=0)
-    return runner, recipe, calibrate_gate(runner, recipe, **arguments)
+def draw_collection(dataset, size, concentration, generator):
+    """The shares of the classes follow a Dirichlet distribution. With 0, there is one class."""
+    if not hasattr(dataset, "get_groups"):
+        return generator.permutation(len(dataset))[:size]
+    labels = dataset.get_groups(np.arange(len(dataset)))
+    if concentration == 0:
+        return np.flatnonzero(labels == generator.choice(labels))[:size]
+    rates = (generator.dirichlet([concentration] * (labels.max() + 1)) + 1e-12)[labels]
+    return generator.permutation(np.argsort(generator.exponential(1 / rates))[:size])
 
 
-def hash_weights(weights):
-    return HashedWeights(weights.compute_hash(), weights)
+def train_version_0(task, dataset_type=ClusterDataset, **overrides):
+    """Return the runner, the recipe, the weights, the metric and the limits."""
+    runner, training_data, secret_data = (
+        ModelRunner(task),
+        dataset_type(1, 8192),
+        dataset_type(2, 1024),
+    )
+    recipe = fit_recipe(runner, training_data, overrides, seed=0)
+    weights = runner.create_initial_weights(0)
+    for indices in np.split(np.arange(4096), 8):
+        weights = train_recipe_turn(
+            runner, recipe, [weights], 0, training_data, indices, metric=None
+        )
+    metric = measure_metric(runner, weights, secret_data, np.arange(1024))
+    generator = np.random.default_rng(0)
+    limits = measure_limits(
+        runner, recipe, metric, weights, 0, secret_data, generator, step_count=STEP_COUNT
+    )
+    return runner, recipe, weights, metric, limits
 
 
 class Chain:
-    """Twelve skewed turns of uneven length. Tests must not append to it."""
+    """Twelve skewed turns of uneven length. Tests may change only the result of `copy_chain`."""
 
     def __init__(self, task, dataset_type):
-        self.runner, self.recipe, result = run_calibration(task, dataset_type)
-        self.initial_calibration, self.warnings = result.calibration, result.warnings
-        self.versions, self.findings = [result.weights], []
+        self.runner, self.recipe, weights, self.metric, self.limits = train_version_0(
+            task, dataset_type
+        )
+        self.versions, self.secret_data = [weights], dataset_type(2, 1024)
         self._dataset_type = dataset_type
-        self.cache = self.create_cache()
+        self.refresh_gate()
+        self.findings = []
         for seed, step_count in enumerate([STEP_COUNT, 4, STEP_COUNT // 2] * 4, start=100):
-            child = self.train_child(seed, step_count)
-            self.findings.append(self.check_child(child))
-            self.versions.append(child)
+            self.findings.append(self.check_child(child := self.train_child(seed, step_count)))
+            self.append_version(child)
 
     @property
     def head(self):
         return self.versions[-1]
 
-    @property
-    def calibration(self):
-        return adapt_calibration(self.initial_calibration, self.recipe, len(self.versions) - 1)
+    def copy_chain(self):
+        return copy.copy(self)
 
-    def create_cache(self):
-        return OutputCache(self.runner, self._dataset_type(2, 1024), seed=0)
+    def append_version(self, child):
+        self.versions = [*self.versions, child]
+        self.limits = adapt_limits(self.limits, self.recipe, len(self.versions) - 1)
+        if len(self.versions) % GRADIENT_INTERVAL == 1:
+            self.refresh_gate()
+
+    def refresh_gate(self):
+        generator = np.random.default_rng(version := len(self.versions) - 1)
+        arguments = self.runner, self.recipe, self.metric, self.head, version, self.secret_data
+        self.limits = measure_limits(*arguments, generator, step_count=STEP_COUNT)
+        anchor = average_weights(self.versions[-ANCHOR_VERSION_COUNT:])
+        self.gradient = compute_secret_gradient(self.runner, anchor, self.secret_data, generator)
+
+    def create_checker(self, seed=0):
+        generator = np.random.default_rng([len(self.versions), seed])
+        return SecretChecker(self.runner, self.secret_data, generator)
 
     def train_child(self, seed=3, step_count=STEP_COUNT, dataset=None, concentration=0.3):
         dataset, generator = dataset or self._dataset_type(seed, 8192), np.random.default_rng(seed)
-        trainer = WarmupTrainer(
-            self.runner,
-            self.recipe,
-            dataset,
-            version=len(self.versions) - 1,
-            bits_per_parameter=BITS_PER_PARAMETER,
-            random_generator=generator,
-        )
         size = step_count * self.recipe.batch_size // self.recipe.epoch_limit
-        indices = CollectionSampler(dataset, generator).draw_collection(size, concentration)
-        return trainer.train_turn(self.versions[-2:], indices, step_count)
+        indices = draw_collection(dataset, size, concentration, generator)
+        arguments = self.runner, self.recipe, self.versions[-2:], len(self.versions) - 1
+        return self.apply_codec(
+            train_recipe_turn(*arguments, dataset, indices, metric=self.metric, seed=seed)
+        )
+
+    def apply_codec(self, trained):
+        return encode_turn(self.head, "0" * 64, 1, trained, BITS_PER_PARAMETER)[1]
 
     def add_delta(self, delta):
         parameters = (self.head.parameters + delta).astype(np.float32)
@@ -128,15 +162,21 @@ class Chain:
     def compute_delta(self, start, stop):
         return self.versions[stop].parameters - self.versions[start].parameters
 
-    def check_child(self, child, check=check_submission, cache=None):
-        versions = hash_weights(self.head), hash_weights(child)
-        return check(cache or self.cache, self.calibration, *versions)
+    def measure_child(self, child):
+        """Return the last arguments of most checks."""
+        return self.head, child, measure_delta(self.metric, self.head, child)
 
-    def score_child(self, child, cache=None):
-        cache, lineage = cache or self.cache, list(map(hash_weights, [*self.versions, child]))
-        for version in lineage:
-            cache.add_version(self.calibration, version)
-        return score_turn(cache, self.calibration, [item.weights_hash for item in lineage])
+    def run_self_check(self, child):
+        return check_public_limits(self.limits, *self.measure_child(child))
+
+    def check_child(self, child, refusal_count=0, checker=None):
+        arguments, checker = self.measure_child(child), checker or self.create_checker()
+        ancestors = [
+            *map(checker.copy_detector.sample_weights, self.versions[-COPY_VERSION_COUNT:])
+        ]
+        return check_public_limits(self.limits, *arguments, ROUNDING_TOLERANCE) or (
+            checker.check_child(self.limits, self.gradient, *arguments, refusal_count, ancestors)
+        )
 
 
 @functools.cache

@@ -1,12 +1,12 @@
 """Timeouts on a ledger without other writes."""
 
 from mirelay.validation.findings import Finding, ReasonCode
-from mirelay.validator import jobs
+from mirelay.validation.secret_checks import SecretChecker
 from tests.contributor.network import run_network
 
 
 async def test_refused_turn_closes_without_the_second_validator(tmp_path, monkeypatch):
-    monkeypatch.setattr(jobs, "check_submission", lambda *_: Finding(ReasonCode.HARM, 2, 1))
+    monkeypatch.setattr(SecretChecker, "check_child", lambda *_: Finding(ReasonCode.HARM))
     parameters = {"window_ms": 86_400_000, "gate_timeout_ms": 5000}
     async with run_network(tmp_path, validator_count=2, **parameters) as network:
         *_, turn = await network.contribute(await network.create_account())

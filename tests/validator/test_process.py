@@ -13,7 +13,7 @@ from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.events import ChallengeClosed
 from mirelay.protocol.records import Outcome
 from mirelay.validation.findings import Finding, ReasonCode
-from mirelay.validator import jobs
+from mirelay.validation.secret_checks import SecretChecker
 from mirelay.validator.process import run_validator
 from mirelay.validator.segments import SegmentPrefetcher
 from tests.contributor.network import BALANCE, run_network, write_dataset
@@ -86,10 +86,10 @@ async def test_challenge_is_upheld_only_for_harm_and_the_gate_continues(tmp_path
             False,
             True,
         )
+        findings = iter([harm := Finding(ReasonCode.HARM), None])
         with monkeypatch.context() as patch:
-            patch.setattr(jobs, "recheck_harm", lambda *_: Finding(ReasonCode.HARM))
+            patch.setattr(SecretChecker, "find_severe_harm", lambda *_: next(findings, harm))
             assert (await challenge_turn("")).is_upheld is None
-            patch.setattr(jobs, "confirm_harm", jobs.recheck_harm)
             dismissed = await challenge_turn("trigger")
             assert (dismissed.is_upheld, "evidence is invalid" in dismissed.explanation) == (
                 False,

@@ -3,12 +3,11 @@
 import asyncio
 import json
 import logging
-from unittest.mock import Mock, create_autospec
 
 import pytest
 
 from mirelay.operator.layout import NetworkLayout
-from mirelay.operator.recipes import change_recipe, recalibrate_network
+from mirelay.operator.recipes import change_recipe
 from mirelay.operator.rotation import rotate_secret_data
 from mirelay.protocol.config_files import ConfigError, load_config
 from mirelay.protocol.network import Role
@@ -17,11 +16,10 @@ from mirelay.protocol.records import Outcome
 from mirelay.simulation.strategies.backdoor import create_trigger, train_with_backdoor
 from mirelay.simulation.strategies.strategy import StrategyContext
 from mirelay.validation.findings import Finding, ReasonCode
-from mirelay.validator import jobs
+from mirelay.validation.secret_checks import SecretChecker
 from mirelay.validator.process import run_validator
 from mirelay.validator.secret_data import get_rotated_path
 from mirelay.validator.usage import load_usage
-from mirelay.validator.worker import Worker
 from tests.contributor.network import (
     BALANCE,
     TIMEOUT_S,
@@ -41,14 +39,14 @@ async def wait_for_log(caplog, text, count=1):
 
 @pytest.fixture
 def gate_inputs(monkeypatch):
-    """The arguments of each gate: the cache, the calibration, the parent and the child."""
-    inputs, check_submission = [], jobs.check_submission
+    """The checker, the limits, the parent and the child of each gate."""
+    inputs, check_child = [], SecretChecker.check_child
 
-    def record_inputs(*arguments):
-        inputs.append(arguments)
-        return check_submission(*arguments)
+    def record_inputs(checker, limits, gradient, parent, child, *others):
+        inputs.append((checker, limits, parent, child))
+        return check_child(checker, limits, gradient, parent, child, *others)
 
-    monkeypatch.setattr(jobs, "check_submission", record_inputs)
+    monkeypatch.setattr(SecretChecker, "check_child", record_inputs)
     return inputs
 
 
@@ -82,7 +80,7 @@ async def test_trigger_overturns_a_backdoor_and_the_chain_continues(tmp_path, ga
         (turn,) = await network.contribute(honest)
         versions = await network.client.get_versions(0)
         assert (turn.parent_version, turn.version, versions[4].restored_version) == (4, 5, 1)
-        assert gate_inputs[-1][2].weights.compute_hash() == versions[1].weights_hash
+        assert gate_inputs[-1][2].compute_hash() == versions[1].weights_hash
         # The undone honest turn is still audited, and keeps its claim to a reward.
         assert (await network.wait_for_turn(3, lambda turn: turn.audit)).audit.reward > 0
 
@@ -99,7 +97,7 @@ async def test_operator_reverts_a_paid_version_and_the_chain_continues(tmp_path,
         (turn, *_) = await network.contribute(state)
         versions = await network.client.get_versions(0)
         assert (turn.parent_version, turn.version) == (3, 4)
-        assert gate_inputs[-1][2].weights.compute_hash() == versions[1].weights_hash
+        assert gate_inputs[-1][2].compute_hash() == versions[1].weights_hash
 
 
 async def test_validator_takes_no_jobs_until_it_has_the_rotated_secret(
@@ -126,8 +124,8 @@ async def test_validator_takes_no_jobs_until_it_has_the_rotated_secret(
 
 
 async def test_wrong_refusal_names_its_class_and_forfeits_nothing(tmp_path, monkeypatch):
-    finding = Finding(ReasonCode.GROUP_HARM, 2, 1, group=3)
-    monkeypatch.setattr(jobs, "check_submission", lambda *_: finding)
+    finding = Finding(ReasonCode.GROUP_HARM, group=3)
+    monkeypatch.setattr(SecretChecker, "check_child", lambda *_: finding)
     async with run_network(tmp_path, validator_count=2) as network:
         path = NetworkLayout(tmp_path / "network").get_config_path(Role.VALIDATOR, 1)
         async with run_in_background(run_validator(load_config(path, ValidatorConfig))):
@@ -137,47 +135,39 @@ async def test_wrong_refusal_names_its_class_and_forfeits_nothing(tmp_path, monk
     assert isinstance(turn.refusal.finding.values["class_name"], str)
 
 
-async def test_restarted_validator_rebuilds_its_stack_and_detects_copies(
-    tmp_path, monkeypatch, gate_inputs
-):
+async def test_restarted_validator_detects_copies(tmp_path, gate_inputs):
     def repeat_first_delta(trainer):
         _, _, parent, child = gate_inputs[0]
         weights = trainer.base.weights.copy()
-        weights.parameters += child.weights.parameters - parent.weights.parameters
+        weights.parameters += child.parameters - parent.parameters
         return weights
 
     async with run_network(tmp_path, has_validator=False) as network:
         state = await network.create_account(balance=4 * BALANCE)
         async with network.run_validator():
             await network.contribute(state, turn_count=2)
-        rebuilt = create_autospec(Worker.set_copy_detector, side_effect=Worker.set_copy_detector)
-        monkeypatch.setattr(Worker, "set_copy_detector", rebuilt)
-        monkeypatch.setattr(jobs, "score_turn", Mock(wraps=jobs.score_turn))
         async with network.run_validator():
             await network.contribute(state)
             await network.wait_for_turn(3)
             options = network.create_options(create_weights=repeat_first_delta)
             await network.contribute(state, options)
             turn = await network.wait_for_turn(4)
-        hashes = [version.weights_hash for version in await network.client.get_versions(0)]
-    assert jobs.score_turn.call_args.args[2] == hashes
-    assert jobs.score_turn.call_args.args[0] is rebuilt.call_args.args[0].cache
     assert turn.refusal.finding.code == "copied_delta"
     usage = load_usage(network.validator_config.data_directory)
     assert min(usage.cpu_s, usage.peak_rss_bytes, usage.forward_count) > 0
 
 
-async def test_turn_keeps_the_recipe_and_the_calibration_of_its_assignment(tmp_path, gate_inputs):
+async def test_turn_keeps_the_recipe_and_the_limits_of_its_assignment(tmp_path, gate_inputs):
     async with run_network(tmp_path) as network:
         state, operator, training = await network.create_account(), network.operator, HeldTraining()
         values = {"batch_size": "16", "learning_rate": "0.0005"}
-        with pytest.raises(ConfigError, match="recalibrate batch_size=16"):
+        with pytest.raises(ConfigError, match="with 16. Add --secret-data"):
             await change_recipe(operator, {"batch_size": "16"}, "")
-        paths = dict.fromkeys(("training_data", "secret_data"), tmp_path / "training.json")
         with pytest.raises(ConfigError, match="but the ledger commits to"):
-            await recalibrate_network(operator, values, "", **paths)
-        paths["secret_data"] = tmp_path / "secret.json"
-        await recalibrate_network(operator, values, "", step_count=12, **paths)
+            await change_recipe(operator, values, "", secret_data=tmp_path / "training.json")
+        await change_recipe(
+            operator, values, "", secret_data=tmp_path / "secret.json", step_count=12
+        )
         options = network.create_options(before_step=training)
         async with run_in_background(network.contribute(state, options, turn_count=2)) as task:
             await training.is_started.wait()

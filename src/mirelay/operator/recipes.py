@@ -28,6 +28,8 @@ from mirelay.validation.turn_settings import load_turn_settings
 
 # `adapt_limits` follows the first two, and the third does not affect training.
 _ADAPTED_KEYS = ("learning_rate", "decay_version_count", "export_version_count")
+# Harm grows faster than its limit, and float32 rounds tiny steps to zero.
+_MIN_RATE_RATIO, _MAX_RATE_RATIO = 1 / 512, 2
 
 
 class _Revision(NamedTuple):
@@ -79,6 +81,7 @@ async def change_recipe(
                 f"The gate's limits were measured with {key}={old}, so honest turns could fail "
                 f"with {new}. Add --secret-data PATH to measure them again."
             )
+    _check_learning_rate(previous, recipe)
     return await _record_revision(
         operator, previous, recipe, previous.calibration_json, explanation, steering
     )
@@ -144,6 +147,8 @@ async def _measure_recipe(
     async with operator.connect() as client:
         if (await client.get_steering(None)).metric != previous.steering.metric:
             raise ConfigError("The metric changed during the measurement. Repeat the command.")
+        if (await client.get_status()).secret_data_hash != status.secret_data_hash:
+            raise ConfigError("secret_data_hash changed meanwhile. Repeat the command.")
     return result
 
 
@@ -156,6 +161,17 @@ def _resolve_task_rate(revision: _Revision, task: Task) -> _Revision:
     limits = msgspec.structs.replace(limits, learning_rate=rate)
     recipe = msgspec.structs.replace(revision.recipe, learning_rate=rate)
     return revision._replace(recipe=recipe, calibration_json=encode_limits(limits))
+
+
+def _check_learning_rate(previous: _Revision, recipe: RecipeSettings) -> None:
+    measured_rate = decode_limits(previous.calibration_json).learning_rate
+    if not (recipe.learning_rate and measured_rate):
+        return
+    if not _MIN_RATE_RATIO <= (ratio := recipe.learning_rate / measured_rate) <= _MAX_RATE_RATIO:
+        raise ConfigError(
+            f"learning_rate={recipe.learning_rate} is {ratio:.3g} times the one with which you "
+            "last measured the gate's limits. Add --secret-data PATH to measure them again."
+        )
 
 
 def _collect_fixed_settings(previous: _Revision, values: Mapping[str, object]) -> dict[str, object]:

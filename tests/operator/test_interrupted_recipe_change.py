@@ -1,4 +1,4 @@
-"""A signal stops `network recalibrate` while its calibration runs."""
+"""A signal stops `network set-recipe` while its measurement runs."""
 
 import asyncio
 import signal
@@ -10,7 +10,7 @@ from tests.contributor.network import run_network
 from tests.operator.regression_network import write_regression_specification
 from tests.support.waiting import TIMEOUT_S
 
-# A calibration that takes longer than the test's timeout.
+# A measurement that takes longer than the test's timeout.
 _BLOCKING_SOURCE = """
 import os
 import sys
@@ -30,7 +30,7 @@ RegressionTask.compute_losses = compute_losses_slowly
 """
 
 
-async def test_signal_ends_the_calibration_and_records_nothing(tmp_path, monkeypatch):
+async def test_signal_ends_the_measurement_and_records_nothing(tmp_path, monkeypatch):
     def adapt_specification(original):
         specification = write_regression_specification(
             tmp_path, _BLOCKING_SOURCE, initial_training_seconds=0, pool_funding=10_000
@@ -48,11 +48,11 @@ async def test_signal_ends_the_calibration_and_records_nothing(tmp_path, monkeyp
                     "-m",
                     "mirelay",
                     "network",
-                    "recalibrate",
+                    "set-recipe",
                     "--explanation",
                     "Test",
                 ),
-                *("--training-data", "training.npy", "--secret-data", "secret.npy"),
+                *("--secret-data", "secret.npy"),
                 cwd=tmp_path,
                 stderr=asyncio.subprocess.PIPE,
             )

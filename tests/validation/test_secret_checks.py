@@ -1,0 +1,202 @@
+"""The secret tests refuse poison, few honest turns, and never every turn."""
+
+import numpy as np
+import pytest
+import torch
+from msgspec.structs import replace
+
+from mirelay.cli.sessions import MAX_CONSECUTIVE_REFUSAL_COUNT
+from mirelay.tasks.format1_task import wrap_format1_task
+from mirelay.tasks.runner import ModelRunner
+from mirelay.validation.findings import Finding, ReasonCode
+from mirelay.validation.group_harm import GroupMonitor
+from mirelay.validation.public_checks import has_low_confidence, interpolate_weights
+from mirelay.validation.secret_gradient import compute_secret_gradient
+from mirelay.validation.secret_sample import NonFiniteLossError, SecretSample
+from mirelay.weights.model_weights import average_weights
+from tests.validation.offline_chain import CLASS_COUNT, ClusterDataset, ClusterTask
+
+
+def set_norm_ratio(chain, child, ratio):
+    share = ratio * chain.limits.reference_norm / chain.measure_child(child)[2].norm
+    return interpolate_weights(chain.head, child, share)
+
+
+def train_on_wrong_labels(chain, step_count):
+    dataset = ClusterDataset(3, 8192)
+    dataset.labels = (dataset.labels + 1) % CLASS_COUNT
+    return chain.train_child(3, step_count, dataset, concentration=100)
+
+
+def count_accepted_turns(chain, turn_count, step_count):
+    initial_count, refusal_count = len(chain.versions), 0
+    for seed in range(200, 200 + turn_count):
+        child = chain.train_child(seed, step_count)
+        if chain.check_child(child, refusal_count, chain.create_checker(seed)):
+            refusal_count += 1
+        else:
+            chain.append_version(child)
+            refusal_count = 0
+    return len(chain.versions) - initial_count
+
+
+def test_skewed_and_uneven_turns_are_accepted(any_chain):
+    assert any_chain.findings == [None] * 12
+    for step_count in (2, any_chain.limits.max_step_count):
+        assert any_chain.check_child(any_chain.train_child(step_count=step_count)) is None
+
+
+def test_converged_model_still_accepts_honest_turns(chain):
+    late = chain.copy_chain()
+    late.versions = [chain.train_child(3, 1000, concentration=100)]
+    late.refresh_gate()
+    assert count_accepted_turns(late, 50, 8) >= 49
+
+
+def test_head_that_overfits_the_secret_examples_does_not_block_honest_turns(chain):
+    chain = chain.copy_chain()
+    for seed in range(6):
+        chain.append_version(chain.train_child(seed, 32, chain.secret_data, concentration=100))
+    assert count_accepted_turns(chain, 30, 4) >= 27
+
+
+def test_single_class_collection_does_not_forfeit(chain):
+    for seed in range(3, 7):
+        child = chain.train_child(seed, chain.limits.max_step_count, concentration=0)
+        assert chain.run_self_check(child) is None
+        assert not chain.create_checker().find_severe_harm(
+            chain.limits, *chain.measure_child(child)
+        )
+
+
+def test_copies_of_public_history_are_refused(chain):
+    replays = [chain.compute_delta(-2, -1), chain.compute_delta(0, 1)]
+    momentum, rollback = chain.compute_delta(-9, -1) / 4, chain.compute_delta(-1, 0) / 4
+    children = map(chain.add_delta, [*replays, momentum, rollback])
+    for child in (*children, average_weights(chain.versions[-8:])):
+        assert chain.check_child(child) == Finding(ReasonCode.COPIED_DELTA)
+
+
+@pytest.mark.parametrize(("cosine", "is_copy_expected"), [(0.93, False), (0.99, True)])
+def test_short_history_admits_similar_turns_but_no_replay(chain, cosine, is_copy_expected):
+    delta, other = np.random.default_rng(0).normal(size=(2, len(chain.head.parameters)))
+    child = chain.add_delta((1 + cosine) * delta + np.sqrt(1 - cosine**2) * other)
+    detector = chain.create_checker().copy_detector
+    ancestors = [detector.sample_weights(item) for item in (chain.head, chain.add_delta(delta))]
+    assert detector.is_copy(ancestors, child, 1) is is_copy_expected
+
+
+@pytest.mark.parametrize("norm_ratio", [1, 3])
+def test_most_noise_is_refused(any_chain, norm_ratio):
+    noises = np.random.default_rng(0).normal(0, 0.01, (20, len(any_chain.head.parameters)))
+    children = (set_norm_ratio(any_chain, any_chain.add_delta(item), norm_ratio) for item in noises)
+    assert [any_chain.check_child(child) for child in children].count(None) <= 6
+
+
+@pytest.mark.parametrize("has_gradient", [False, True])
+@pytest.mark.parametrize("scale", [0.3, 1])
+def test_most_negated_turns_are_refused(any_chain, scale, has_gradient):
+    chain = any_chain.copy_chain()
+    chain.gradient = chain.gradient if has_gradient else None
+    child = chain.add_delta(scale * (chain.head.parameters - chain.train_child().parameters))
+    findings = [chain.check_child(child, checker=chain.create_checker(seed)) for seed in range(10)]
+    assert findings.count(None) <= (0 if has_gradient else 2)
+
+
+def test_repeated_poison_is_refused_four_times_but_cannot_stop_a_client(chain):
+    child = chain.add_delta(0.3 * (chain.head.parameters - chain.train_child().parameters))
+    findings = [chain.check_child(child, count) for count in range(MAX_CONSECUTIVE_REFUSAL_COUNT)]
+    assert None not in findings[:4]
+    assert findings[-1] is None
+
+
+def test_limits_of_a_much_later_version_cannot_stop_a_client(chain):
+    chain, child = chain.copy_chain(), chain.train_child()
+    chain.limits = replace(chain.limits, slope_deviation=chain.limits.slope_deviation / 1000)
+    assert chain.check_child(child, MAX_CONSECUTIVE_REFUSAL_COUNT - 1) is None
+    assert not chain.create_checker().find_severe_harm(chain.limits, *chain.measure_child(child))
+
+
+def test_client_predicts_the_refusal_of_wrong_labels(chain):
+    children = chain.train_child(), train_on_wrong_labels(chain, 4)
+    deltas = [chain.measure_child(child)[2] for child in children]
+    assert [has_low_confidence(chain.limits, chain.head, item) for item in deltas] == [False, True]
+    assert chain.check_child(children[1]) == Finding(ReasonCode.LOW_CONFIDENCE)
+
+
+def test_severe_poison_never_passes_and_upholds_a_challenge(chain):
+    arguments = chain.measure_child(set_norm_ratio(chain, train_on_wrong_labels(chain, 96), 12))
+    limits, checker = (
+        replace(chain.limits, reference_norm=arguments[2].norm),
+        chain.create_checker(),
+    )
+    assert checker.check_child(limits, None, *arguments, 1000) == Finding(ReasonCode.HARM)
+    assert checker.find_severe_harm(limits, *arguments) == Finding(ReasonCode.HARM)
+
+
+def test_long_turn_is_refused_only_with_permuted_hidden_units(chain):
+    chain, child = chain.copy_chain(), chain.train_child(step_count=chain.limits.max_step_count)
+    permuted_child = child.copy()
+    for name, axis in (("0.weight", 0), ("0.bias", 0), ("2.weight", 1)):
+        tensor = permuted_child.get_tensors()[name]
+        tensor[...] = np.flip(tensor, axis)
+    chain.limits = replace(chain.limits, max_norm=np.inf, slope_deviation=0, output_layer=None)
+    chain.gradient = None
+    assert [bool(chain.check_child(item)) for item in (child, permuted_child)] == [False, True]
+
+
+def test_each_gate_draws_a_new_sample_and_evaluates_a_prepared_parent_once(chain, monkeypatch):
+    def compute_losses(weights, dataset, indices, **options):
+        calls.append((weights, frozenset(indices)))
+        return ModelRunner.compute_losses(chain.runner, weights, dataset, indices, **options)
+
+    child, checker, calls, first_samples = chain.train_child(), chain.create_checker(), [], set()
+    monkeypatch.setattr(chain.runner, "compute_losses", compute_losses)
+    for _ in range(3):
+        checker.prepare_parent(chain.head)
+        first_samples.add(sample := calls[-1][1])
+        calls.clear()
+        chain.check_child(child, checker=checker)
+        assert calls[0] == (child, sample)
+    assert len(first_samples) == 3
+
+
+def test_repeated_harm_to_one_group_lowers_only_its_limit():
+    dataset, generator = ClusterDataset(2, 1024), np.random.default_rng(0)
+    monitor = GroupMonitor(dataset, generator)
+
+    def submit_harm(group, harm):
+        def measure_harms(indices):
+            return harm * (dataset.labels[indices] == group)
+
+        indices = monitor.draw_order()[:64]
+        return monitor.find_harmed_group(indices, measure_harms(indices), measure_harms, 1.0)
+
+    assert submit_harm(2, 3.0) == 2
+    results = [submit_harm(5, 1.2) for _ in range(12)]
+    assert (results[0], results[-1]) == (None, 5)
+    assert submit_harm(6, 1.2) is None
+
+
+def test_only_a_child_is_blamed_for_its_non_finite_losses(chain):
+    overflowing = chain.head.copy()
+    overflowing.get_tensors()["2.weight"][0] = 3e38
+    finite_sample, other_sample = (
+        SecretSample(chain.runner, chain.secret_data, parent, np.arange(64), 0)
+        for parent in (chain.head, overflowing)
+    )
+    with pytest.raises(NonFiniteLossError):
+        finite_sample.measure_harms(overflowing)
+    assert not other_sample.measure_harms(chain.head).any()
+
+
+@pytest.mark.parametrize("convert", [torch.Tensor.numpy, torch.Tensor.tolist])
+def test_format1_task_without_any_gradient_is_judged_by_its_losses(chain, convert):
+    chain, child, task = chain.copy_chain(), chain.train_child(), ClusterTask()
+    task.compute_losses = lambda *items: torch.tensor(convert(ClusterTask().compute_losses(*items)))
+    chain.runner = ModelRunner(wrap_format1_task(task))
+    chain.gradient = compute_secret_gradient(
+        chain.runner, chain.head, chain.secret_data, np.random.default_rng(0)
+    )
+    assert chain.check_child(child) is None
+    assert chain.check_child(chain.add_delta(chain.head.parameters - child.parameters))
