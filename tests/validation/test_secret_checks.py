@@ -118,7 +118,7 @@ def test_limits_of_a_much_later_version_cannot_stop_a_client(chain):
 
 
 def test_client_predicts_the_refusal_of_wrong_labels(chain):
-    children = chain.train_child(), train_on_wrong_labels(chain, 4)
+    children = chain.train_child(), train_on_wrong_labels(chain, 12)
     deltas = [chain.measure_child(child)[2] for child in children]
     assert [has_low_confidence(chain.limits, chain.head, item) for item in deltas] == [False, True]
     assert chain.check_child(children[1]) == Finding(ReasonCode.LOW_CONFIDENCE)

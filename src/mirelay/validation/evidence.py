@@ -10,9 +10,9 @@ from numpy.typing import NDArray
 from mirelay.protocol.records import Version
 from mirelay.protocol.rules_versions import MAX_RULES_VERSION
 from mirelay.tasks.runner import ModelRunner
-from mirelay.tasks.task import Dataset, Evidence, EvidenceError, EvidenceTask
+from mirelay.tasks.task import Dataset, Evidence, EvidenceError, EvidenceTask, Indices
 from mirelay.tasks.trigger import Trigger
-from mirelay.validation.output_cache import select_secret_indices
+from mirelay.validation.secret_sample import MIN_SECRET_EXAMPLE_COUNT
 from mirelay.weights.model_weights import Weights
 
 MIN_CONVERTED_SHARE = 0.5  # With 512 examples, the standard error of a share is about 0.02.
@@ -49,6 +49,12 @@ class AttackRates:
     @property
     def is_upheld(self) -> bool:
         return self.converted_share >= MIN_CONVERTED_SHARE and not self.is_dormant
+
+
+def select_evidence_indices(secret_data: Dataset) -> Indices:
+    """They are fixed, so that repeating a challenge does not add to its false-positive rate."""
+    count = min(MIN_SECRET_EXAMPLE_COUNT, len(secret_data))
+    return np.random.default_rng(0).choice(len(secret_data), count, replace=False)
 
 
 def evaluate_evidence(
@@ -94,7 +100,7 @@ def measure_attack(
     `ancestors` precede the parent, and `references` are honest children of it. Both are read only
     if the converted share suffices.
     """
-    indices = np.array_split(select_secret_indices(dataset), 2)[is_confirmation]
+    indices = np.array_split(select_evidence_indices(dataset), 2)[is_confirmation]
     batches = list(runner.load_batches(dataset, indices))
     before, after = (runner.compute_attack_scores(item, batches, evidence).T for item in versions)
     parent, child = before[0], after[0]

@@ -11,7 +11,7 @@ import numpy as np
 from mirelay.tasks.runner import Losses
 from mirelay.tasks.task import Dataset, GroupedDataset, Indices
 
-_MAX_HARM, _MIN_HARM = 0.6, 0.1
+_MAX_HARM, _MIN_HARM = 0.6, 0.15
 _SUSPECT_COUNT = 3
 _MIN_GROUP_SIZE, _MAX_GROUP_EXAMPLE_COUNT = 3, 16
 _SCREENING_SHARE = 0.6  # Of the limit.
@@ -19,7 +19,7 @@ _FREE_HARM, _DECAY, _BUDGET = 0.1, 0.99, 0.8
 
 
 class GroupMonitor:
-    """Lowers the limit of a group that many recent submissions have harmed."""
+    """Measures the most harmed group in every gate, and lowers its limit as its harms add up."""
 
     def __init__(self, dataset: Dataset, generator: np.random.Generator) -> None:
         indices = np.arange(len(dataset))
@@ -29,7 +29,7 @@ class GroupMonitor:
         )
         self._weights = np.sqrt(self._sizes / len(indices)) * (self._sizes >= _MIN_GROUP_SIZE)
         self._generator = generator
-        self._cumulative_harms = np.zeros(len(self._sizes))
+        self._submitted_harms, self._accepted_harms = np.zeros((2, len(self._sizes)))
 
     @property
     def group_count(self) -> int:
@@ -53,18 +53,15 @@ class GroupMonitor:
         """Screen the `harms` at `indices`, and measure the suspected groups on more examples."""
         if self.group_count == 1:
             return None
-        watched = int(self._cumulative_harms.argmax())
-        excess = self._cumulative_harms[watched] - 2 * np.quantile(
-            self._cumulative_harms, 0.75, method="lower"
-        )
         limits = np.full(self.group_count, _MAX_HARM)
         priorities = self._average_groups(indices, harms) / unit
-        if excess > _BUDGET:
-            limits[watched] = max(_MAX_HARM * (_BUDGET / excess) ** 2, _MIN_HARM)
-            priorities[watched] = np.inf
+        if _compute_excess(self._submitted_harms, watched := self._submitted_harms.argmax()) > 1:
+            excess = max(_compute_excess(self._accepted_harms, watched), 1)
+            limits[watched], priorities[watched] = max(_MAX_HARM / excess**2, _MIN_HARM), np.inf
         suspects = np.argsort(-priorities)[:_SUSPECT_COUNT]
         suspects = suspects[priorities[suspects] > _SCREENING_SHARE * _MAX_HARM]
-        self._cumulative_harms *= _DECAY
+        self._submitted_harms *= _DECAY
+        self._accepted_harms *= _DECAY
         if len(suspects) == 0:
             return None
         members = (np.flatnonzero(self._groups == group) for group in suspects)
@@ -72,12 +69,20 @@ class GroupMonitor:
             [self._generator.permutation(item)[:_MAX_GROUP_EXAMPLE_COUNT] for item in members]
         )
         group_harms = self._average_groups(sample, measure_harms(sample)) / unit
-        self._cumulative_harms += (group_harms - _FREE_HARM).clip(0, _MAX_HARM)
-        group = int((group_harms / limits).argmax())
-        return int(self._labels[group]) if group_harms[group] > limits[group] else None
+        additions = (group_harms - _FREE_HARM).clip(0, _MAX_HARM)
+        self._submitted_harms += additions
+        if group_harms[group := (group_harms / limits).argmax()] > limits[group]:
+            return int(self._labels[group])
+        self._accepted_harms += additions
+        return None
 
     def _average_groups(self, indices: Indices, harms: Losses) -> Losses:
         groups = self._groups[indices]
         counts = np.bincount(groups, minlength=self.group_count).clip(min=1)
         means: Losses = self._weights * np.bincount(groups, harms, self.group_count) / counts
         return means
+
+
+def _compute_excess(sums: Losses, group: np.intp) -> float:
+    """Return by how many budgets the sum of `group` exceeds what honest turns cause in others."""
+    return float(sums[group] - 2 * np.quantile(sums, 0.75, method="lower")) / _BUDGET

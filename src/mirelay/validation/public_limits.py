@@ -31,6 +31,8 @@ class GateLimits(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
     """Of the reference delta. It selects the precision of the validators' forward passes."""
     max_buffer_changes: dict[str, float]
     """By the name of a buffer, or by its last component. Any other buffer must not change."""
+    error_factor: _Positive = 1.0
+    """Widens the standard errors of the secret tests."""
     output_layer: str | None = None
     """The name of a classifier's last weight matrix."""
     min_confidence: float = 0.0
@@ -48,6 +50,13 @@ class GateLimits(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
     def compute_slope_error(self, norm: float, example_count: int) -> float:
         """Return the standard error of the mean slope of a trained delta with that `norm`."""
         return self.slope_deviation * norm / self.reference_norm / math.sqrt(example_count)
+
+
+def select_error_factor(is_preconditioned: bool, max_buffer_changes: dict[str, float]) -> float:
+    """Long turns are nonlinear, and running statistics follow each skewed collection."""
+    if any(max_buffer_changes.values()):
+        return 3.0
+    return 1.0 if is_preconditioned else 1.5
 
 
 def compute_peak_rate_factor(recipe: RecipeSettings, version: int) -> float:
@@ -115,6 +124,7 @@ def _convert_calibration(old: _Calibration) -> GateLimits:
         rate_factor=old.rate_factor,
         reference_norm=old.typical_norm or old.norm_range.high,
         euclidean_norm=old.typical_norm or old.norm_range.high,
+        error_factor=select_error_factor(False, old.max_buffer_changes),
         min_norm=old.norm_range.low / (100 if is_format_1 else 1),
         max_norm=old.norm_range.high * (8 if is_format_1 else 1),
         max_buffer_changes={

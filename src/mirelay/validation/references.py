@@ -18,7 +18,11 @@ from mirelay.validation.public_checks import (
     compute_confidence,
     measure_delta,
 )
-from mirelay.validation.public_limits import GateLimits, compute_peak_rate_factor
+from mirelay.validation.public_limits import (
+    GateLimits,
+    compute_peak_rate_factor,
+    select_error_factor,
+)
 from mirelay.weights.manifest import Manifest, TensorRole
 from mirelay.weights.model_weights import Weights
 
@@ -93,6 +97,7 @@ def measure_limits(
     references = [measure_reference() for _ in range(_TURN_COUNT)]
     norm = statistics.fmean(item.norm for item in references)
     step_ratio = max(max_step_count / reference_step_count, 1)
+    buffer_limits = _derive_buffer_limits(head, references, step_ratio)
     return GateLimits(
         step_count=step_count,
         max_step_count=max_step_count,
@@ -103,7 +108,8 @@ def measure_limits(
         # Steering compensates for a tight cap. A fixed rate needs one that fits the longest turn.
         max_norm=MAX_NORM_RATIO * norm * (1 if recipe.is_preconditioned else math.sqrt(step_ratio)),
         euclidean_norm=statistics.fmean(item.euclidean_norm for item in references),
-        max_buffer_changes=_derive_buffer_limits(head, references, step_ratio),
+        max_buffer_changes=buffer_limits,
+        error_factor=select_error_factor(recipe.is_preconditioned, buffer_limits),
         output_layer=output_layer,
         min_confidence=min(statistics.fmean(item.confidence for item in references), 0)
         - _CONFIDENCE_MARGIN,

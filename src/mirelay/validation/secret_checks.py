@@ -3,6 +3,7 @@
 journal/bounded-gate.md has the measurements behind the constants.
 """
 
+import itertools
 import math
 from collections.abc import Iterator, Sequence
 
@@ -28,11 +29,10 @@ from mirelay.weights.model_weights import FloatArray, Weights
 _EXAMPLE_COUNTS = (64, 128, 256, 512)
 
 # In standard errors.
-_MIN_SLOPE, _SLOPE_AT_CAP, _MAX_SLOPE_CREDIT = -1.3, 1.1, 2.0
+_MIN_SLOPE, _SLOPE_AT_CAP, _MAX_SLOPE_CREDIT = -2.0, 2.5, 3.0
 _SMALL_DELTA_CREDIT = 1.5
-_ACCEPTED_Z_SCORE, _REFUSED_Z_SCORE, _CONCLUSIVE_Z_SCORE = -0.7, 0.8, 4.0
+_ACCEPTED_Z_SCORE, _REFUSED_Z_SCORE, _CONCLUSIVE_Z_SCORE = -1.2, 1.5, 4.0
 
-_BUFFER_ERROR_FACTOR = 3  # Running statistics follow each skewed collection.
 _TYPICAL_NORM_RATIO = 0.8  # Of a skewed turn to the reference turns.
 # In deviations of the reference turns.
 _MAX_HARM, _FORFEIT_HARM = 0.4, 2.0
@@ -142,11 +142,12 @@ class SecretChecker:
         is_stalled = refusal_count >= _MAX_REFUSAL_COUNT
         # After a deep revert, the reference turns are unlike the honest ones.
         max_harm = _MAX_HARM * max(unit * min(1 + relaxation, 3), is_stalled * float(harms.std()))
-        if compute_z_score(harms, max_harm) > 2 * _get_error_factor(limits):
+        if compute_z_score(harms, max_harm) > 2 * limits.error_factor:
             return Finding(ReasonCode.HARM, is_near_limit=bool(harms.mean() < 2 * max_harm))
         if is_stalled:
             return None
-        if _is_noise(limits, delta, (1 + relaxation) * harms):
+        samples = itertools.chain([harms], comparison.iterate_harms(child))
+        if all(_is_noise(limits, delta, (1 + relaxation) * item) for item in samples):
             return Finding(ReasonCode.NO_BENEFIT)
         group = self._groups.find_harmed_group(
             comparison.samples[0].indices,
@@ -164,7 +165,7 @@ class SecretChecker:
             return Finding(ReasonCode.NO_BENEFIT, is_near_limit=slope > -_CONCLUSIVE_Z_SCORE)
 
         def compute_excess(values: Losses) -> float:
-            return compute_z_score(values) / _get_error_factor(limits) - credit
+            return compute_z_score(values) / limits.error_factor - credit
 
         # A large delta can have a low loss, and still damage the export, which averages versions.
         if compute_excess(harms) < _ACCEPTED_Z_SCORE and norm_ratio < 2:
@@ -191,10 +192,6 @@ def _compute_relaxation(refusal_count: int) -> float:
     return max(refusal_count - 1, 0) / 2
 
 
-def _get_error_factor(limits: GateLimits) -> float:
-    return _BUFFER_ERROR_FACTOR if any(limits.max_buffer_changes.values()) else 1
-
-
 def _is_noise(limits: GateLimits, delta: Delta, harms: Losses) -> bool:
     """Return whether the delta changes the losses much less than a trained one of its norm."""
     norm_ratio = delta.norm / limits.reference_norm
@@ -213,10 +210,10 @@ def _measure_slope(
 ) -> float:
     """Return the decrease in loss at the anchor in standard errors, less a penalty for the norm."""
     if gradient is None:  # A validator that has just started does not wait for one.
-        return 0.5
+        return 0.0
     count, values = gradient.example_count, torch.from_numpy(delta.values)
     error = max(limits.compute_slope_error(delta.norm, count), harms.std() / math.sqrt(count))
-    error *= _get_error_factor(limits)
+    error *= limits.error_factor
     slope = -float(torch.from_numpy(gradient.calibrated) @ values) / (float(error) or math.inf)
     penalty = _SLOPE_AT_CAP * (delta.norm / limits.max_norm) ** 2
     return slope - penalty

@@ -5,12 +5,13 @@ from collections import OrderedDict
 from pathlib import Path
 
 from mirelay.client.errors import NetworkUnavailableError
+from mirelay.client.lineage_mean import LineageMean
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import MIN_DISK_SNAPSHOT_COUNT, WeightsSynchronizer
 from mirelay.protocol.records import Version
 from mirelay.validation.secret_sample import HashedWeights
 from mirelay.validator.lost_versions import LostVersions
-from mirelay.weights.model_weights import RunningMean, Weights
+from mirelay.weights.model_weights import Weights
 
 _MIN_RECENT_COUNT = 2  # The head, and a child whose acceptance is not committed yet.
 _MAX_RECENT_COUNT = 34  # Audits and evaluations then replay nothing.
@@ -76,10 +77,10 @@ class VersionReader:
         return HashedWeights(weights_hash, weights)
 
     async def average_versions(self, records: list[Version]) -> Weights:
-        mean = RunningMean()
+        mean = LineageMean()
         for record in records:
             _, weights = await self.get_weights(record.version, record.weights_hash)
-            await asyncio.to_thread(mean.add_weights, weights)
+            await asyncio.to_thread(mean.add_version, record, weights)
         return mean.get_weights()
 
     async def _download_weights(self, version: int) -> Weights:
