@@ -29,14 +29,14 @@ from mirelay.weights.model_weights import FloatArray, Weights
 _EXAMPLE_COUNTS = (64, 128, 256, 512)
 
 # In standard errors.
-_MIN_SLOPE, _SLOPE_AT_CAP, _MAX_SLOPE_CREDIT = -2.0, 2.5, 3.0
+_MIN_SLOPE, _SLOPE_AT_CAP, _MAX_SLOPE = -2.2, 2.0, 3.0
 _SMALL_DELTA_CREDIT = 1.5
 _ACCEPTED_Z_SCORE, _REFUSED_Z_SCORE, _CONCLUSIVE_Z_SCORE = -1.2, 1.5, 4.0
 
 _TYPICAL_NORM_RATIO = 0.8  # Of a skewed turn to the reference turns.
 # In deviations of the reference turns.
-_MAX_HARM, _FORFEIT_HARM = 0.4, 2.0
-_MIN_SENSITIVITY = 0.2
+_MAX_HARM, _MAX_EXCUSED_HARM, _FORFEIT_HARM = 0.4, 1.2, 3.0
+_MIN_SENSITIVITY = 0.12
 
 # After a harmful version, or on an unusually good one, a test could otherwise refuse every turn.
 _MAX_REFUSAL_COUNT = 11  # The stock client stops at its twelfth consecutive refusal.
@@ -95,16 +95,10 @@ class SecretChecker:
 
         `ancestors` are `copy_detector`'s samples of up to `COPY_VERSION_COUNT` recent versions.
         """
-        is_stalled, factor = (
-            refusal_count >= _MAX_REFUSAL_COUNT,
-            1 + _compute_relaxation(refusal_count),
-        )
-        if not is_stalled and self.copy_detector.is_copy(ancestors, child, factor):
-            return Finding(ReasonCode.COPIED_DELTA)
-        if not is_stalled and has_low_confidence(limits, parent, delta, factor):
-            return Finding(ReasonCode.LOW_CONFIDENCE)
         try:
-            return self._check_child(limits, gradient, parent, child, delta, refusal_count)
+            return self._check_child(
+                limits, gradient, parent, child, delta, refusal_count, ancestors
+            )
         except NonFiniteLossError:
             return Finding(ReasonCode.NON_FINITE_LOSS)
 
@@ -132,52 +126,48 @@ class SecretChecker:
         child: Weights,
         delta: Delta,
         refusal_count: int,
+        ancestors: Sequence[FloatArray],
     ) -> Finding | None:
-        comparison = self._take_comparison(parent)
-        harms = next(comparison.iterate_harms(child))
-        unit, relaxation = (
+        comparison, factor = self._take_comparison(parent), max(1 + refusal_count, 2) / 2
+        harms = next(samples := comparison.iterate_harms(child))
+        unit, decrease = (
             _compute_harm_unit(limits, delta, harms),
-            _compute_relaxation(refusal_count),
+            _measure_decrease(gradient, delta),
         )
         is_stalled = refusal_count >= _MAX_REFUSAL_COUNT
-        # After a deep revert, the reference turns are unlike the honest ones.
-        max_harm = _MAX_HARM * max(unit * min(1 + relaxation, 3), is_stalled * float(harms.std()))
+        # A steep delta may overshoot. After a deep revert, `unit` can be far too small.
+        max_harm = min(_MAX_HARM * unit * factor + max(decrease, 0), _MAX_EXCUSED_HARM * unit)
+        max_harm = max(max_harm, is_stalled * _MAX_HARM * float(harms.std()))
         if compute_z_score(harms, max_harm) > 2 * limits.error_factor:
             return Finding(ReasonCode.HARM, is_near_limit=bool(harms.mean() < 2 * max_harm))
         if is_stalled:
             return None
-        samples = itertools.chain([harms], comparison.iterate_harms(child))
-        if all(_is_noise(limits, delta, (1 + relaxation) * item) for item in samples):
+        # While the loss falls steeply, consecutive honest deltas are nearly parallel.
+        is_helpful = compute_z_score(harms) < -_CONCLUSIVE_Z_SCORE
+        if self.copy_detector.is_copy(ancestors, child, math.inf if is_helpful else factor):
+            return Finding(ReasonCode.COPIED_DELTA)
+        if has_low_confidence(limits, parent, delta, factor):
+            return Finding(ReasonCode.LOW_CONFIDENCE)
+        if all(
+            _is_noise(limits, delta, factor * item) for item in itertools.chain([harms], samples)
+        ):
             return Finding(ReasonCode.NO_BENEFIT)
         group = self._groups.find_harmed_group(
             comparison.samples[0].indices,
             harms,
             lambda indices: self.create_sample(parent, indices).measure_harms(child),
-            unit * (1 + relaxation),
+            factor * unit,
         )
         if group is not None:
             return Finding(ReasonCode.GROUP_HARM, group=group, is_near_limit=True)
-        slope = _measure_slope(limits, gradient, delta, harms) + relaxation
+        count = gradient.example_count if gradient else 1
+        error = max(
+            limits.compute_slope_error(delta.norm, count), float(harms.std()) / math.sqrt(count)
+        )
+        penalty = _SLOPE_AT_CAP * (delta.norm / limits.max_norm) ** 2
+        slope = min(decrease / (limits.error_factor * error or math.inf) - penalty, _MAX_SLOPE)
         norm_ratio = delta.norm / limits.reference_norm
-        size = min(norm_ratio / _TYPICAL_NORM_RATIO, 1)
-        credit = min(slope, _MAX_SLOPE_CREDIT + relaxation) + _SMALL_DELTA_CREDIT * (1 - size)
-        if (slope + credit) / 2 < _MIN_SLOPE:
-            return Finding(ReasonCode.NO_BENEFIT, is_near_limit=slope > -_CONCLUSIVE_Z_SCORE)
-
-        def compute_excess(values: Losses) -> float:
-            return compute_z_score(values) / limits.error_factor - credit
-
-        # A large delta can have a low loss, and still damage the export, which averages versions.
-        if compute_excess(harms) < _ACCEPTED_Z_SCORE and norm_ratio < 2:
-            return None
-        midpoint = interpolate_weights(parent, child, max(size, 0.25) / 2)
-        for harms in comparison.iterate_harms(midpoint):
-            if (excess := compute_excess(harms)) > _CONCLUSIVE_Z_SCORE:
-                break
-            bounds = _ACCEPTED_Z_SCORE, _REFUSED_Z_SCORE
-            if excess < np.interp(len(harms), (0, _EXAMPLE_COUNTS[-1]), bounds):
-                return None
-        return Finding(ReasonCode.NO_BENEFIT, is_near_limit=True)
+        return _check_benefit(limits, comparison, child, harms, norm_ratio, slope + factor - 1)
 
     def _take_comparison(self, parent: Weights) -> _Comparison:
         prepared, self._prepared = self._prepared, None
@@ -188,32 +178,51 @@ class SecretChecker:
         return _Comparison(self, parent, np.split(self._groups.draw_order(), counts)[:-1])
 
 
-def _compute_relaxation(refusal_count: int) -> float:
-    return max(refusal_count - 1, 0) / 2
+def _measure_decrease(gradient: SecretGradient | None, delta: Delta) -> float:
+    """Return the first-order decrease in loss at the anchor. A new validator has no `gradient`."""
+    if gradient is None:
+        return 0.0
+    return -float(torch.from_numpy(gradient.calibrated) @ torch.from_numpy(delta.values))
+
+
+def _check_benefit(
+    limits: GateLimits,
+    comparison: _Comparison,
+    child: Weights,
+    harms: Losses,
+    norm_ratio: float,
+    slope: float,
+) -> Finding | None:
+    """Half of the delta must not raise the parent's loss by more than `slope` excuses."""
+    size = min(norm_ratio / _TYPICAL_NORM_RATIO, 1)
+    credit = slope + _SMALL_DELTA_CREDIT * (1 - size)
+    if (slope + credit) / 2 < _MIN_SLOPE:
+        return Finding(ReasonCode.NO_BENEFIT, is_near_limit=slope > -_CONCLUSIVE_Z_SCORE)
+
+    def compute_excess(values: Losses) -> float:
+        return compute_z_score(values) / limits.error_factor - credit
+
+    # A large delta can have a low loss, and still damage the export, which averages versions.
+    if compute_excess(harms) < _ACCEPTED_Z_SCORE and norm_ratio < 2:
+        return None
+    midpoint = interpolate_weights(comparison.parent, child, max(size, 0.25) / 2)
+    for values in comparison.iterate_harms(midpoint):
+        if (excess := compute_excess(values)) > _CONCLUSIVE_Z_SCORE:
+            break
+        bounds = _ACCEPTED_Z_SCORE, _REFUSED_Z_SCORE
+        if excess < np.interp(len(values), (0, _EXAMPLE_COUNTS[-1]), bounds):
+            return None
+    return Finding(ReasonCode.NO_BENEFIT, is_near_limit=True)
 
 
 def _is_noise(limits: GateLimits, delta: Delta, harms: Losses) -> bool:
     """Return whether the delta changes the losses much less than a trained one of its norm."""
     norm_ratio = delta.norm / limits.reference_norm
     expected = limits.slope_deviation * min(norm_ratio, math.sqrt(norm_ratio))
-    return float(harms.std()) < _MIN_SENSITIVITY * expected
+    return float(harms.std()) < _MIN_SENSITIVITY * limits.error_factor * expected
 
 
 def _compute_harm_unit(limits: GateLimits, delta: Delta, harms: Losses) -> float:
     if not limits.has_reference:
         return float(harms.std()) or math.inf
     return limits.slope_deviation * max(delta.norm / limits.reference_norm, 1)
-
-
-def _measure_slope(
-    limits: GateLimits, gradient: SecretGradient | None, delta: Delta, harms: Losses
-) -> float:
-    """Return the decrease in loss at the anchor in standard errors, less a penalty for the norm."""
-    if gradient is None:  # A validator that has just started does not wait for one.
-        return 0.0
-    count, values = gradient.example_count, torch.from_numpy(delta.values)
-    error = max(limits.compute_slope_error(delta.norm, count), harms.std() / math.sqrt(count))
-    error *= limits.error_factor
-    slope = -float(torch.from_numpy(gradient.calibrated) @ values) / (float(error) or math.inf)
-    penalty = _SLOPE_AT_CAP * (delta.norm / limits.max_norm) ** 2
-    return slope - penalty

@@ -11,7 +11,7 @@ from mirelay.weights.model_weights import Weights
 
 MIN_SECRET_EXAMPLE_COUNT = 1024
 
-_MAX_EVALUATION_EXAMPLE_COUNT = 1024
+_MAX_EVALUATION_EXAMPLE_COUNT = 4096  # journal/published-metrics.md
 
 
 class HashedWeights(NamedTuple):

@@ -66,8 +66,13 @@ class JobRunner:
                     turn.turn_id, subject_hash, finding if is_harmful else None, challenge_id
                 )
             case JobKind.EVALUATION:
-                evaluation = await self._evaluate_export(turn)
-                return commands.ReportEvaluation(turn.turn_id, subject_hash, evaluation)
+                is_first = (await self._client.get_status()).evaluation is None
+                return commands.ReportEvaluation(
+                    turn.turn_id,
+                    subject_hash,
+                    await self._evaluate_export(turn, _require_field(turn.version, "version")),
+                    await self._evaluate_export(turn, 0) if is_first else None,
+                )
             case _:
                 raise InvalidResponseError(f"The job has the unexpected kind {job.kind}.")
 
@@ -111,8 +116,8 @@ class JobRunner:
         is_supported = rates.is_upheld or self._waivers.grant_waiver(job, rates)
         return is_supported, convert_attack_rates(rates)
 
-    async def _evaluate_export(self, turn: Turn) -> Evaluation:
-        worker, version = self.worker, _require_field(turn.version, "version")
+    async def _evaluate_export(self, turn: Turn, version: int) -> Evaluation:
+        worker = self.worker
         recipe, _ = (await self._terms.fetch_terms(turn)).load_settings(worker.runner.task, version)
         lineage = await self._reader.list_lineage(version, recipe.count_export_versions(version))
         loss, metrics = await worker.run_function(
@@ -121,8 +126,10 @@ class JobRunner:
             await self._reader.average_versions(lineage),
             worker.secret_data,
             select_evaluation_indices(worker.secret_data),
+            allows_slow_metrics=True,
         )
-        return create_evaluation(version, len(lineage), loss, metrics.get("accuracy"))
+        rates = metrics.get("accuracy"), metrics.get("word_error_rate")
+        return create_evaluation(version, len(lineage), loss, *rates)
 
 
 def _require_field(value: T | None, name: str) -> T:

@@ -102,9 +102,9 @@ async def run_validator(config: ValidatorConfig, observer: Observer | None = Non
             task = await _wait_for_task(client, config.data_directory)
             genesis = await client.get_genesis()
             workers = (
-                Worker(config, task, gate_executor),
-                Worker(config, task, review_executor),
-                Worker(config, task, steering_executor),
+                gate_worker := Worker(config, task, gate_executor),
+                Worker(config, task, review_executor, gate_worker),
+                Worker(config, task, steering_executor, gate_worker),
             )
             await _Validator(config, key, client, genesis, workers).serve_network()
 

@@ -72,8 +72,14 @@ class Worker:
     checker: SecretChecker
 
     def __init__(
-        self, config: ValidatorConfig, task: TaskSpecification, executor: ThreadPoolExecutor
+        self,
+        config: ValidatorConfig,
+        task: TaskSpecification,
+        executor: ThreadPoolExecutor,
+        first_worker: "Worker | None" = None,
     ) -> None:
+        """`first_worker` loads each secret dataset earlier, and shares its prefix cache."""
+        self._first_worker = first_worker
         self.secret_data_hash: str | None = None
         self.step_count = 0  # Started batches and finished calls.
         self.pending_call_count = 0
@@ -139,6 +145,11 @@ class Worker:
         is_first = self.secret_data_hash is None
         task = load_pinned_task(self._task, config.task_file) if is_first else self.runner.task
         self.secret_data = load_secret_data(task, config.secret_data, secret_data_hash)
+        if cache := getattr(task, "prefix_cache", None):
+            if self._first_worker is None:
+                cache.clear_entries()
+            else:
+                vars(task)["prefix_cache"] = vars(self._first_worker.runner.task)["prefix_cache"]
         if is_first:
             self.runner = PausableRunner(task, self.may_run, self._record_step)
         self._reset_checker()
