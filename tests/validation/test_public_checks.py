@@ -70,7 +70,8 @@ def test_stale_buffer_reaches_a_distant_target_in_turns_that_pass_the_self_check
         if (finding := chain.run_self_check(child)) is None:
             return
         assert finding.reason_code is ReasonCode.BUFFER_CHANGE
-        assert chain.run_self_check(decoded := shrink_and_encode(chain, child)) is None
+        decoded = shrink_and_encode(chain, child)
+        assert chain.run_self_check(decoded) is None
         assert child.buffers[name][0] == target
         assert np.array_equal(decoded.buffers[name][1:], chain.head.buffers[name][1:])
         chain.versions = [decoded]

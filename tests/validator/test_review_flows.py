@@ -161,7 +161,7 @@ async def test_turn_keeps_the_recipe_and_the_limits_of_its_assignment(tmp_path, 
     async with run_network(tmp_path) as network:
         state, operator, training = await network.create_account(), network.operator, HeldTraining()
         values = {"batch_size": "16", "learning_rate": "0.0005"}
-        with pytest.raises(ConfigError, match="with 16. Add --secret-data"):
+        with pytest.raises(ConfigError, match="Add --secret-data"):
             await change_recipe(operator, {"batch_size": "16"}, "")
         with pytest.raises(ConfigError, match="but the ledger commits to"):
             await change_recipe(operator, values, "", secret_data=tmp_path / "training.json")

@@ -97,19 +97,19 @@ class Trainer:
         self.runner = ModelRunner(load_pinned_task(task, task_file))
         self._task = task
         self._data_path = data_path
-        self._selection = selection or DataSelection()
+        self.selection = selection or DataSelection()
         self._bits_per_parameter = 0.0
         self._byte_share = 1.0  # Of the newest result.
         self.load_dataset(self.read_data_stamps())
 
     def read_data_stamps(self) -> frozenset[int]:
-        with self._selection.activate():
+        with self.selection.activate():
             return read_data_stamps(self._task, self._data_path)
 
     def load_dataset(self, data_stamps: frozenset[int]) -> None:
         """Read `data_stamps` before this call, so that no change is missed."""
         task = self.runner.task
-        with self._selection.activate():
+        with self.selection.activate():
             dataset: Dataset = (
                 task.load_contributed_dataset(self._data_path)
                 if hasattr(task, "load_contributed_dataset")
