@@ -23,6 +23,8 @@ _FIRST_PORT = 7400
 _REQUIRED_COVERAGE = (
     "overlapping dropouts",
     "fault member past_lease: turn_closed",
+    "inverse",
+    "event steering_changed",
     "race",
     "race across a leader change",
     "race with a revert",

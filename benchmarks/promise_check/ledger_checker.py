@@ -15,6 +15,7 @@ from nacl.signing import VerifyKey
 
 Json = dict[str, Any]
 
+_MAX_LOSS_RISE = 1.4  # Of one version, on the check's own task (journal/promise-check.md).
 _NEXT_RELEASE_REWARD = 1  # For any positive score.
 # The deposit's delay and the account's deferral in turn durations, by consecutive failures.
 _DEFERRAL_FACTORS = {2: (1, 4), 3: (2, 16), 4: (4, 64), 5: (8, 256), 6: (16, 1024)}
@@ -55,9 +56,6 @@ class LedgerChecker:
         for member in genesis["members"]:
             self._keys[member["role"]].add(member["public_key"])
         self._terms = genesis["parameters"] | {"is_next_release": False}
-        calibration = json.loads(genesis["task"]["calibration_json"])
-        # The gate and the label both estimate the rise from a sample.
-        self._max_loss_rise = 2 * calibration["refusal_limits"]["overall"]
         self._weights_hashes = [genesis["weights_hash"]]
         self._lineages: list[frozenset[int]] = [frozenset()]  # The turn ids in each version.
         self._public_hashes = {genesis["weights"]["hash"]}
@@ -275,7 +273,7 @@ class LedgerChecker:
             self._check("2: trained on the head", is_current, event)
             self._failure_counts[turn["account_id"]] = 0
             is_valid = turn.get("behavior") not in ("wrong_hash", "harm")
-            is_valid &= turn.get("loss_rise", 0) <= self._max_loss_rise
+            is_valid &= turn.get("loss_rise", 0) <= _MAX_LOSS_RISE
             self._check("no invalid or harmful turn is accepted", is_valid, event)
             expected_hash = turn["submission"]["weights_hash"]
             self._public_hashes |= {blob["hash"] for blob in turn["submission"]["segments"]}

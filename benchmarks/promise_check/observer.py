@@ -209,8 +209,13 @@ class Observer:
     async def operate_until(self, is_finished: asyncio.Event) -> None:
         while not is_finished.is_set():
             await asyncio.sleep(8)
-            await self.export_payouts()
+            await asyncio.gather(self.export_payouts(), self._undo_recent_version())
             await self._revert_head()
+
+    async def _undo_recent_version(self) -> None:
+        version = (await self.client.fetch_json("/v1/head"))["version"] - 2
+        command = ("network", "undo", version, "--explanation", "Test")
+        await self.network.run_command(*command, check=False)
 
     async def _revert_version(self, candidates: Iterable[int]) -> bool:
         """Revert the first candidate that is in the lineage."""
