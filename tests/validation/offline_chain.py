@@ -20,9 +20,9 @@ from mirelay.validation.recent_copies import COPY_VERSION_COUNT
 from mirelay.validation.references import measure_limits
 from mirelay.validation.secret_checks import SecretChecker
 from mirelay.validation.secret_gradient import (
-    ANCHOR_VERSION_COUNT,
     GRADIENT_INTERVAL,
     compute_secret_gradient,
+    count_anchor_versions,
 )
 from mirelay.weights.model_weights import average_weights
 from mirelay.weights.segment import encode_turn
@@ -136,7 +136,7 @@ class Chain:
         generator = np.random.default_rng(version := len(self.versions) - 1)
         arguments = self.runner, self.recipe, self.metric, self.head, version, self.secret_data
         self.limits = measure_limits(*arguments, generator, step_count=STEP_COUNT)
-        anchor = average_weights(self.versions[-ANCHOR_VERSION_COUNT:])
+        anchor = average_weights(self.versions[-count_anchor_versions(version) :])
         self.gradient = compute_secret_gradient(self.runner, anchor, self.secret_data, generator)
 
     def create_checker(self, seed=0):

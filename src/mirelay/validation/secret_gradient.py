@@ -14,7 +14,7 @@ from mirelay.tasks.task import Batch, Dataset, Indices, LossFunction
 from mirelay.weights.model_weights import FloatArray, Weights
 
 GRADIENT_INTERVAL = 8
-ANCHOR_VERSION_COUNT = 8
+ANCHOR_VERSION_COUNT = 24
 
 _BASE_EXAMPLE_COUNT, _EXAMPLES_PER_VERSION = 4096, 16
 _BIAS_PENALTY = 0.5  # Keeps the bias of a class without secret examples finite.
@@ -38,7 +38,12 @@ def count_gradient_examples(secret_data: Dataset, version: int) -> int:
 def compute_gradient_interval(secret_data: Dataset, version: int) -> int:
     """Return the number of versions between two gradients, which bounds the cost per version."""
     count = max(count_gradient_examples(secret_data, version), _BASE_EXAMPLE_COUNT)
-    return GRADIENT_INTERVAL * count // _BASE_EXAMPLE_COUNT
+    return min(GRADIENT_INTERVAL * count // _BASE_EXAMPLE_COUNT, max((version + 1) // 2, 2))
+
+
+def count_anchor_versions(version: int) -> int:
+    """Early versions improve so fast that a long mean would lag behind them."""
+    return min(ANCHOR_VERSION_COUNT, 1 + version // 2)
 
 
 def compute_secret_gradient(
@@ -48,7 +53,7 @@ def compute_secret_gradient(
     generator: np.random.Generator,
     version: int = 0,
 ) -> SecretGradient:
-    """`anchor` is the mean of the last `ANCHOR_VERSION_COUNT` versions."""
+    """`anchor` is the mean of the last `count_anchor_versions` versions."""
     indices = generator.permutation(len(secret_data))[
         : count_gradient_examples(secret_data, version)
     ]

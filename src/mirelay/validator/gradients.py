@@ -7,10 +7,10 @@ from typing import NamedTuple
 import numpy as np
 
 from mirelay.validation.secret_gradient import (
-    ANCHOR_VERSION_COUNT,
     SecretGradient,
     compute_gradient_interval,
     compute_secret_gradient,
+    count_anchor_versions,
 )
 from mirelay.validator.versions import VersionReader
 from mirelay.validator.worker import Worker
@@ -53,7 +53,7 @@ class GradientCache:
         async with self._lock:
             if gradient := await self.find_gradient(worker, version, 1):
                 return gradient
-            lineage = await self._reader.list_lineage(version, ANCHOR_VERSION_COUNT)
+            lineage = await self._reader.list_lineage(version, count_anchor_versions(version))
             anchor = await self._reader.average_versions(lineage)
 
             def compute_entry() -> _Entry:
