@@ -19,13 +19,14 @@ from pathlib import Path
 import click
 
 from mirelay.operator.administration import Operator
-from mirelay.operator.initial_model import calibrate_model, load_initial_model
-from mirelay.operator.initialization import write_network
+from mirelay.operator.genesis.creation import create_initial_model
+from mirelay.operator.genesis.directories import write_network
 from mirelay.operator.specification import NetworkSpecification, ReplicaSpecification
 from mirelay.protocol.network import Role
 from mirelay.protocol.tokens import encode_invite, encode_voucher
 from mirelay.simulation.cluster.local import LocalCluster, reserve_replicas
 from mirelay.simulation.light_clients.prefill import prefill_ledger, sign_registrations
+from mirelay.simulation.saved_model import load_initial_model
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
 
@@ -108,7 +109,7 @@ def main(initial_model: Path | None, account_count: int) -> None:
             specification,
             load_initial_model(specification, initial_model)
             if initial_model
-            else calibrate_model(specification),
+            else create_initial_model(specification),
             directory / "network",
         )
         operator = Operator.load(layout.directory)

@@ -20,7 +20,7 @@ from benchmarks.verdicts import create_verdicts
 from mirelay.client.transfers import download_weights
 from mirelay.ledger.lineage import CHECKPOINT_INTERVAL
 from mirelay.operator.administration import Operator
-from mirelay.operator.initialization import write_network
+from mirelay.operator.genesis.directories import write_network
 from mirelay.protocol import commands
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.entries import Proposal

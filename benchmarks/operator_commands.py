@@ -20,8 +20,8 @@ import numpy as np
 from benchmarks.verdicts import create_verdicts
 from mirelay.client.transfers import describe_blob
 from mirelay.operator.administration import Operator
-from mirelay.operator.initial_model import InitialModel
-from mirelay.operator.initialization import write_network
+from mirelay.operator.genesis.directories import write_network
+from mirelay.operator.genesis.model import InitialModel
 from mirelay.operator.layout import CERTIFICATE_FILE, SIGNING_KEY_FILE, NetworkLayout
 from mirelay.operator.specification import NetworkSpecification
 from mirelay.protocol import commands

@@ -17,7 +17,7 @@ import numpy as np
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.transfers import upload_segment
-from mirelay.operator.initialization import write_network
+from mirelay.operator.genesis.directories import write_network
 from mirelay.protocol import commands
 from mirelay.protocol.api import SNAPSHOT_INTERVAL
 from mirelay.protocol.network import Role

@@ -17,7 +17,7 @@ from pathlib import Path
 import numpy as np
 import torch
 
-from mirelay.operator.initial_model import calibrate_model
+from mirelay.operator.genesis.creation import create_initial_model
 from mirelay.protocol.network import Role
 from mirelay.protocol.records import TurnState
 from mirelay.simulation.cluster.local import reserve_replicas
@@ -112,7 +112,7 @@ async def run_benchmark(arguments, directory):
             recipe=arguments.recipe,
             **paths,
         )
-        model = calibrate_model(specification)
+        model = create_initial_model(specification)
         recipe = model.recipe
         with run_cluster(specification, model, directory) as cluster:
             environment = create_thread_environment(torch.get_num_threads())

@@ -14,7 +14,7 @@ import psutil
 
 from benchmarks.serving.preparation import register_accounts, sign_registration, sign_ticket
 from mirelay.operator.administration import Operator
-from mirelay.operator.initialization import write_network
+from mirelay.operator.genesis.directories import write_network
 from mirelay.protocol.network import Role
 from mirelay.protocol.records import Receipt
 from mirelay.simulation.cluster.local import LocalCluster, reserve_replicas

@@ -6,7 +6,7 @@ import multiprocessing
 import shutil
 
 from mirelay.operator.administration import Operator
-from mirelay.operator.initialization import write_network
+from mirelay.operator.genesis.directories import write_network
 from mirelay.operator.layout import NetworkLayout
 from mirelay.operator.specification import ReplicaSpecification
 from mirelay.protocol import commands

@@ -12,8 +12,8 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.account import join_network
 from mirelay.contributor.state import StateDirectory
 from mirelay.operator.administration import Operator
-from mirelay.operator.initial_model import calibrate_model
-from mirelay.operator.initialization import write_network
+from mirelay.operator.genesis.creation import create_initial_model
+from mirelay.operator.genesis.directories import write_network
 from mirelay.operator.specification import NetworkSpecification
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Role
@@ -56,7 +56,7 @@ def create_specification(directory, replicas):
 @cache_across_workers
 def calibrate_once():
     with tempfile.TemporaryDirectory() as name, reserve_replicas(1) as replicas:
-        return calibrate_model(create_specification(Path(name), replicas))
+        return create_initial_model(create_specification(Path(name), replicas))
 
 
 @contextlib.asynccontextmanager
@@ -162,7 +162,7 @@ async def run_network(
             model = calibrate_once()
         else:
             specification = adapt_specification(specification)
-            model = calibrate_model(specification)
+            model = create_initial_model(specification)
         layout = write_network(specification, model, directory / "network")
         client = await stack.enter_async_context(NetworkClient(layout.load_invite()))
         network = Network(directory, layout, client)

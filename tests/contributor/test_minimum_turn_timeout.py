@@ -5,10 +5,10 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
-from mirelay.operator.initial_model import calibrate_model, load_initial_model, save_initial_model
-from mirelay.operator.recipes import recalibrate_network
+from mirelay.operator.genesis import timing
+from mirelay.operator.genesis.creation import create_initial_model
 from mirelay.protocol.config_files import ConfigError
-from mirelay.validation.warmup import WarmupTrainer
+from mirelay.simulation.saved_model import load_initial_model, save_initial_model
 from tests.contributor.network import run_network
 from tests.operator.regression_network import write_regression_specification
 
@@ -21,7 +21,7 @@ MINIMUM_TURN_MS = 960_000  # 32 steps, with the contributor's margin of 1.5.
 def set_timings(monkeypatch, *seconds):
     """The last value repeats."""
     timings = itertools.chain(seconds, itertools.repeat(seconds[-1]))
-    monkeypatch.setattr(WarmupTrainer, "measure_step_seconds", lambda *_: next(timings))
+    monkeypatch.setattr(timing, "measure_step_seconds", lambda *_: next(timings))
 
 
 def write_specification(directory, **parameters):
@@ -60,24 +60,25 @@ async def test_change_that_excludes_every_machine_is_refused(network):
     assert await fetch_timeout_ms(network) == MINIMUM_TURN_MS
 
 
-async def test_recalibration_replaces_the_timing(network, tmp_path, monkeypatch):
-    set_timings(monkeypatch, 2 * STEP_SECONDS)
-    data = {"training_data": tmp_path / "training.npy", "secret_data": tmp_path / "secret.npy"}
-    await recalibrate_network(network.operator, {}, "Test", step_count=12, **data)
-    with pytest.raises(ConfigError, match=f"reserves {2 * MINIMUM_TURN_MS} ms"):
-        await network.operator.change_parameters({"turn_timeout_ms": MINIMUM_TURN_MS}, "Test")
-
-
 def test_explicit_timeout_that_excludes_every_machine_is_refused(tmp_path, monkeypatch):
     set_timings(monkeypatch, STEP_SECONDS)
     with pytest.raises(ConfigError, match="need turn_timeout_ms=3840000"):
-        calibrate_model(write_specification(tmp_path, turn_timeout_ms=MINIMUM_TURN_MS - 1))
+        create_initial_model(write_specification(tmp_path, turn_timeout_ms=MINIMUM_TURN_MS - 1))
 
 
 def test_timings_under_a_passing_load_do_not_refuse_a_network(tmp_path, monkeypatch):
-    set_timings(
-        monkeypatch, *[5 * STEP_SECONDS] * 3, STEP_SECONDS
-    )  # The calibration has the first.
+    set_timings(monkeypatch, 5 * STEP_SECONDS, 5 * STEP_SECONDS, STEP_SECONDS)
     specification = write_specification(tmp_path, turn_timeout_ms=MINIMUM_TURN_MS)
-    save_initial_model(calibrate_model(specification), tmp_path / "model")
+    save_initial_model(create_initial_model(specification), tmp_path / "model")
     assert load_initial_model(specification, tmp_path / "model").minimum_turn_ms == MINIMUM_TURN_MS
+
+
+def test_minimum_that_no_turn_can_read_is_refused(tmp_path):
+    source = "RegressionTask.min_example_count = 10**9"
+    with pytest.raises(ConfigError, match="min_example_count"):
+        create_initial_model(write_regression_specification(tmp_path, source))
+
+
+def test_limits_cover_the_required_steps(tmp_path):
+    specification = replace(write_specification(tmp_path), step_count=1)
+    assert create_initial_model(specification).limits.max_step_count >= 32

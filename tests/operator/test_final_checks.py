@@ -1,19 +1,19 @@
 """`network init` checks what it publishes: version 0, the task in a new process, and the data."""
 
-import dataclasses
+import hashlib
 
 import numpy as np
 import pytest
 from PIL import Image
 
-from mirelay.operator.initial_model import calibrate_model, check_training
-from mirelay.operator.initial_training import InitialTrainer
-from mirelay.operator.initialization import initialize_network
+from mirelay.operator.genesis.creation import (
+    check_network,
+    initialize_network,
+)
+from mirelay.operator.genesis.phases import PhaseRunner
 from mirelay.protocol.config_files import ConfigError
 from mirelay.tasks.example_ids import count_shared_examples
 from mirelay.tasks.registry import load_task
-from mirelay.validation.calibration import CalibrationError
-from mirelay.validation.warmup import WarmupTrainer
 from tests.operator.regression_network import create_rows, write_regression_specification
 from tests.tasks.photo_files import write_photos
 
@@ -32,36 +32,12 @@ class InputLayer(nn.Module):
 """
 
 
-def test_version_0_whose_children_fail_the_gate_is_refused(tmp_path, monkeypatch):
-    def return_other_weights(self, weights, *_):
-        return dataclasses.replace(weights, parameters=weights.parameters / 1000), None
-
-    specification = write_regression_specification(tmp_path, initial_training_seconds=1200)
-    calibrate_model(specification)
-    monkeypatch.setattr(InitialTrainer, "train_weights", return_other_weights)
-    with pytest.raises(
-        CalibrationError, match=r"refuse 5 of \d+ honest turns after version 0 \(\d as"
-    ):
-        calibrate_model(specification)
-
-
-def test_warm_up_turn_without_a_delta_is_refused(tmp_path, monkeypatch):
-    def train_turn(self, versions, *arguments):
-        children.append(original_method(self, versions, *arguments))
-        return versions[-1] if len(children) == 12 else children[-1]
-
-    children, original_method = [], WarmupTrainer.train_turn
-    monkeypatch.setattr(WarmupTrainer, "train_turn", train_turn)
-    with pytest.raises(CalibrationError, match=r"did not change the weights.*learning rate"):
-        calibrate_model(write_regression_specification(tmp_path))
-
-
 @pytest.mark.parametrize("matrix", ["matrix", "MODULE_MATRIX"])
 def test_random_tensor_outside_the_weights_is_refused(tmp_path, matrix):
     source = PROJECTION_SOURCE.format(matrix=matrix, is_persistent=False)
     specification = write_regression_specification(tmp_path, source)
     with pytest.raises(ConfigError, match="Two processes compute different losses"):
-        check_training(specification)
+        check_network(specification)
     with pytest.raises(ConfigError, match="Two processes compute different losses"):
         initialize_network(specification, tmp_path / "network")
     assert not (tmp_path / "network").exists()
@@ -73,14 +49,28 @@ def test_random_persistent_buffer_is_accepted(tmp_path):
     assert list(model.weights.buffers) == ["0.matrix"]
 
 
-def test_secret_file_that_changes_during_the_calibration_is_refused(tmp_path):
+def test_secret_file_that_changes_after_its_check_has_no_effect(tmp_path):
+    def overwrite_file(progress):
+        if progress.label == "Training version 0":
+            np.save(specification.secret_data, create_rows(1024, seed=3))
+
     specification = write_regression_specification(tmp_path)
+    expected = np.load(specification.secret_data)
+    model = initialize_network(specification, tmp_path / "network", PhaseRunner(overwrite_file))
+    assert not np.array_equal(np.load(specification.secret_data), expected)
+    assert np.array_equal(np.load(tmp_path / "network/validator-0/secret-data.npy"), expected)
+    assert model.secret_data_hash == hashlib.sha256(expected).hexdigest()
+
+
+def test_fingerprint_that_depends_on_the_process_is_refused_before_training(tmp_path):
+    source = (
+        "import os\nTableDataset.compute_fingerprint = lambda self: str(os.getpid() + len(self))"
+    )
+    specification, reports = write_regression_specification(tmp_path, source), []
     with pytest.raises(ConfigError, match="but validators would get"):
-        initialize_network(
-            specification,
-            tmp_path / "network",
-            lambda share: np.save(specification.secret_data, create_rows(1024, seed=3)),
-        )
+        initialize_network(specification, tmp_path / "network", PhaseRunner(reports.append))
+    assert reports[-1].label == "Checking a step in a new process"
+    assert len({item.label for item in reports}) == 2
 
 
 def test_reencoded_and_resized_photos_count_as_shared(tmp_path):

@@ -1,9 +1,10 @@
 import msgspec
 import pytest
 
-from mirelay.operator.initial_model import calibrate_model, load_initial_model, save_initial_model
+from mirelay.operator.genesis.creation import create_initial_model
 from mirelay.operator.specification import ReplicaSpecification
 from mirelay.protocol.config_files import ConfigError
+from mirelay.simulation.saved_model import load_initial_model, save_initial_model
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
 from tests.support.models import DATA_KEYS, create_specification
@@ -23,7 +24,7 @@ def test_saved_model_is_loaded_only_for_its_task_and_step_count(tmp_path):
         recipe={"epoch_limit": 2},
         **paths,
     )
-    model, directory = calibrate_model(specification), tmp_path / "model"
+    model, directory = create_initial_model(specification), tmp_path / "model"
     with pytest.raises(ConfigError, match="Cannot read the initial model"):
         load_initial_model(specification, directory)
     save_initial_model(model, directory)
@@ -31,7 +32,8 @@ def test_saved_model_is_loaded_only_for_its_task_and_step_count(tmp_path):
 
     loaded = load_initial_model(specification, directory)
     assert loaded.weights.compute_hash() == model.weights.compute_hash()
-    assert (loaded.recipe, loaded.calibration) == (model.recipe, model.calibration)
+    assert (loaded.recipe, loaded.limits) == (model.recipe, model.limits)
+    assert loaded.metric_blob == model.metric_blob
     assert loaded.secret_data_hash == task.load_dataset(paths["secret_data"]).compute_fingerprint()
     for fields, message in (
         ({"task_options": {**TINY_TASK_OPTIONS, "hidden_size": 64}}, "has other tensors"),

@@ -1,13 +1,14 @@
 import numpy as np
 import pytest
 
-from mirelay.operator import initial_model
-from mirelay.operator.initial_training import InitialTrainer
+from mirelay.operator.genesis import inputs
+from mirelay.operator.genesis.creation import create_initial_model
+from mirelay.operator.genesis.training import InitialTrainer
 from mirelay.operator.specification import ReplicaSpecification
+from mirelay.protocol.config_files import ConfigError
 from mirelay.tasks.recipe import create_recipe
 from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
 from mirelay.tasks.runner import ModelRunner
-from mirelay.validation.calibration import CalibrationError
 from tests.support.models import create_specification
 from tests.validation.offline_chain import ClusterDataset, ClusterTask
 
@@ -18,7 +19,7 @@ def test_training_stops_before_the_model_overfits():
     runner, dataset, indices = ModelRunner(ClusterTask()), ClusterDataset(1, 256), np.arange(256)
     recipe, initial = create_recipe(runner.task), runner.create_initial_weights(0)
     trainer = InitialTrainer(runner, recipe, dataset, ClusterDataset(2, 1024))
-    weights, summary = trainer.train_weights(initial, indices, 10_000, lambda share: None)
+    weights, summary = trainer.train_weights(initial, indices, 10_000)
 
     assert summary.is_converged
     assert summary.epoch_count < 100
@@ -33,12 +34,12 @@ def test_training_stops_before_the_model_overfits():
     assert loss < min(other_losses)
 
 
-def test_version_0_beats_the_warm_up_and_has_the_same_limits(tmp_path, monkeypatch):
+def test_version_0_beats_the_warm_up(tmp_path, monkeypatch):
     task = ClusterTask()
     task.load_dataset = lambda path: ClusterDataset(len(path.name), 8192)
-    monkeypatch.setattr(initial_model, "load_specified_task", lambda specification: task)
+    monkeypatch.setattr(inputs, "load_specified_task", lambda specification: task)
     warm_up, model = (
-        initial_model.calibrate_model(
+        create_initial_model(
             create_specification(
                 tmp_path,
                 REPLICAS,
@@ -54,7 +55,6 @@ def test_version_0_beats_the_warm_up_and_has_the_same_limits(tmp_path, monkeypat
         for item in (warm_up, model)
     )
     assert loss < warm_up_loss / 2
-    assert model.calibration.typical_norm == pytest.approx(warm_up.calibration.typical_norm, 0.05)
     assert (model.training.epoch_count, model.training.is_converged) == (20 * 24 * 64 / 8192, False)
 
 
@@ -62,6 +62,6 @@ def test_small_secret_dataset_is_refused_before_any_training(tmp_path, monkeypat
     task = ClusterTask()
     task.load_dataset = lambda path: ClusterDataset(len(path.name), 512)
     task.compute_losses = lambda *arguments: pytest.fail("The model was run.")
-    monkeypatch.setattr(initial_model, "load_specified_task", lambda specification: task)
-    with pytest.raises(CalibrationError, match="secret"):
-        initial_model.calibrate_model(create_specification(tmp_path, REPLICAS))
+    monkeypatch.setattr(inputs, "load_specified_task", lambda specification: task)
+    with pytest.raises(ConfigError, match="secret"):
+        create_initial_model(create_specification(tmp_path, REPLICAS))

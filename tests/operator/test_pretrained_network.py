@@ -9,8 +9,8 @@ import numpy as np
 import torch
 from msgspec.structs import replace
 
+from mirelay.operator.genesis.staging import stage_inputs
 from mirelay.operator.recipes import fetch_recipe
-from mirelay.operator.staged_inputs import stage_inputs
 from mirelay.protocol.tokens import encode_invite
 from mirelay.tasks.photos.dataset import PhotoDataset, write_pack
 from mirelay.tasks.photos.options import PhotoClassOptions
@@ -50,7 +50,7 @@ async def test_contributor_trains_a_pretrained_resnet_that_its_library_loads(tmp
             training_data=write_examples(tmp_path / "training", 0, 2048),
             secret_data=write_examples(tmp_path / "secret", 1, 1024),
             step_count=6,
-            recipe={"learning_rate": 0.004},
+            recipe={"learning_rate": 0.001},
         )
         staged = stack.enter_context(stage_inputs(specification))
         shutil.rmtree(specification.checkpoint)
@@ -65,7 +65,7 @@ async def test_contributor_trains_a_pretrained_resnet_that_its_library_loads(tmp
             assert (turn.version, turn.settlement.outcome) == (1, "paid"), turn.settlement
             with monkeypatch.context() as patch:  # Reading the recipe must not load the library.
                 patch.setitem(sys.modules, "transformers", None)
-                assert (await fetch_recipe(network.operator)).learning_rate == 0.004
+                assert (await fetch_recipe(network.operator)).learning_rate == 0.001
             for version in "01":
                 await asyncio.to_thread(
                     run_mirelay_json,
@@ -80,7 +80,7 @@ async def test_contributor_trains_a_pretrained_resnet_that_its_library_loads(tmp
     assert (tmp_path / "1").stat().st_mode == (tmp_path / "directory").stat().st_mode
     modes = {path.stat().st_mode for path in (tmp_path / "1").iterdir()}
     assert modes == {(tmp_path / "weights").stat().st_mode}
-    images, labels = create_examples(3, 64)
+    images, labels = create_examples(3, 512)
     losses, batch_counts = [], []
     for version in "01":
         model, transform, _ = load_model(tmp_path / version, "transformers")

@@ -2,10 +2,10 @@ import numpy as np
 import pytest
 
 from mirelay.cli.network.text import format_rehearsal
-from mirelay.operator import initial_model
 from mirelay.operator.estimates import DailyEstimate, Quality, TrainingSummary
 from mirelay.operator.forecasts import Rehearsal, list_forecasts
-from mirelay.operator.initial_training import InitialTrainer
+from mirelay.operator.genesis import inputs
+from mirelay.operator.genesis.training import InitialTrainer
 from mirelay.operator.offline_chain import OfflineChain
 from tests.support.commands import get_error_message, run_mirelay_json
 from tests.validation.offline_chain import ClusterDataset, ClusterTask
@@ -25,7 +25,7 @@ replicas = [{port = 1, internal_port = 2}]
 def specification_path(tmp_path, monkeypatch):
     task = ClusterTask()
     task.load_dataset = lambda path: ClusterDataset(len(path.name), 2048)
-    monkeypatch.setattr(initial_model, "load_specified_task", lambda specification: task)
+    monkeypatch.setattr(inputs, "load_specified_task", lambda specification: task)
     for name in ("training", "secret", "network.toml"):
         (tmp_path / name).write_text(SPECIFICATION)
     return tmp_path / "network.toml"

@@ -9,7 +9,7 @@ import pytest
 from mirelay.operator import rotation as rotation_module
 from mirelay.operator import secret_check
 from mirelay.operator.administration import Operator
-from mirelay.operator.initialization import initialize_network
+from mirelay.operator.genesis.creation import initialize_network
 from mirelay.operator.layout import NetworkLayout
 from mirelay.operator.replacement import replace_validator
 from mirelay.operator.rotation import rotate_secret_data
@@ -51,7 +51,7 @@ async def network(tmp_path, monkeypatch):
 
     directory = tmp_path / "network"
     monkeypatch.setattr(
-        networks, "calibrate_model", lambda item: initialize_network(item, directory)
+        networks, "create_initial_model", lambda item: initialize_network(item, directory)
     )
     monkeypatch.setattr(networks, "write_network", lambda *_: NetworkLayout(directory))
     async with networks.run_network(

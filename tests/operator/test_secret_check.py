@@ -3,14 +3,14 @@
 import numpy as np
 import pytest
 
-from mirelay.operator.initial_model import calibrate_model, check_training, load_model
+from mirelay.operator.genesis.creation import check_network, create_initial_model
+from mirelay.operator.genesis.inputs import load_training_inputs
 from mirelay.operator.secret_check import load_secret_file
 from mirelay.protocol.config_files import ConfigError
-from mirelay.validation.output_cache import select_secret_indices
 from tests.operator.regression_network import create_rows, write_regression_specification
 
 
-@pytest.mark.parametrize("run_command", [calibrate_model, check_training])
+@pytest.mark.parametrize("run_command", [create_initial_model, check_network])
 def test_nan_outside_the_gate_sample_is_refused(tmp_path, run_command):
     specification = write_regression_specification(tmp_path, initial_training_seconds=1200)
     rows = np.load(specification.secret_data)
@@ -22,7 +22,7 @@ def test_nan_outside_the_gate_sample_is_refused(tmp_path, run_command):
 
 def test_secret_file_is_hashed_and_evaluated(tmp_path):
     specification = write_regression_specification(tmp_path)
-    runner, path = load_model(specification)[0], specification.secret_data
+    runner, path = load_training_inputs(specification).runner, specification.secret_data
     weights = runner.create_initial_weights(0)
     dataset, secret_data_hash = load_secret_file(runner, weights, path)
     assert secret_data_hash == runner.task.load_dataset(path).compute_fingerprint()
@@ -38,15 +38,15 @@ def test_secret_file_is_hashed_and_evaluated(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "evaluated_indices",
-    [np.random.default_rng(0).permutation(4000)[:1024], [0]],
+    "index",
+    [np.random.default_rng(0).permutation(100_000)[1023], 99_999],
     ids=["published-evaluation", "backend-selection"],
 )
-def test_nan_outside_the_output_cache_is_refused(tmp_path, evaluated_indices):
-    specification, rows = write_regression_specification(tmp_path), create_rows(4000, seed=3)
-    rows[np.setdiff1d(evaluated_indices, select_secret_indices(rows))[-1], 0] = np.nan
+def test_nan_in_a_large_dataset_is_refused(tmp_path, index):
+    specification, rows = write_regression_specification(tmp_path), create_rows(100_000, seed=3)
+    rows[index, 0] = np.nan
     np.save(specification.secret_data, rows)
-    runner = load_model(specification)[0]
+    runner = load_training_inputs(specification).runner
     with pytest.raises(ConfigError, match="not finite"):
         load_secret_file(runner, runner.create_initial_weights(0), specification.secret_data)
 
@@ -66,5 +66,5 @@ def test_overflow_of_the_untrained_model_is_accepted(tmp_path):
     specification = write_regression_specification(
         tmp_path, _OVERFLOW_SOURCE, initial_training_seconds=6000
     )
-    check_training(specification)
-    assert np.isfinite(calibrate_model(specification).training.quality.loss)
+    check_network(specification)
+    assert np.isfinite(create_initial_model(specification).training.quality.loss)

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from mirelay.operator.initialization import write_network
+from mirelay.operator.genesis.directories import write_network
 from mirelay.operator.specification import NetworkSpecification, ReplicaSpecification
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Role
@@ -156,7 +156,7 @@ def test_ipv6_host_is_bracketed_in_urls():
 
 def test_help_and_initialization_modules_do_not_import_torch():
     script = (
-        "import sys, mirelay.cli.network.group, mirelay.operator.initialization;"
+        "import sys, mirelay.cli.network.group, mirelay.operator.genesis.directories;"
         "from mirelay.cli.main import main; main(['--help'], standalone_mode=False);"
         "sys.exit('torch' in sys.modules)"
     )

@@ -1,20 +1,22 @@
 """`network init` with photo directories, checkpoints and task files."""
 
+import dataclasses
 import hashlib
 
 import pytest
 from msgspec.structs import replace
 
-from mirelay.operator.initialization import initialize_network, plan_network
+from mirelay.operator.genesis import checks, creation
+from mirelay.operator.genesis.creation import check_network, initialize_network
+from mirelay.operator.genesis.inputs import compute_source_hash
 from mirelay.operator.layout import NetworkLayout
 from mirelay.operator.specification import ReplicaSpecification
-from mirelay.protocol.config_files import load_config
+from mirelay.protocol.config_files import ConfigError, load_config
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ValidatorConfig
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import TaskError
-from mirelay.validation import calibrator
 from mirelay.validator.secret_data import load_secret_data
 from mirelay.weights.snapshot import save_weights
 from tests.support.models import create_specification, create_stub_model
@@ -43,19 +45,24 @@ def specification(tmp_path):
 def test_network_holds_the_packs_the_checkpoint_and_the_pinned_file(
     specification, tmp_path, monkeypatch, caplog
 ):
-    def skip_warm_up(runner, recipe, *, initial_weights, **_):
-        specification.task_file.write_text("An edit during calibration is not pinned.")
-        return initial_weights, create_stub_model().calibration, ("turns would fail",)
+    def skip_fitting(staged, inputs, phases):
+        specification.task_file.write_text("An edit during the training is not pinned.")
+        return dataclasses.replace(
+            create_stub_model(),
+            weights=inputs.weights,
+            secret_data_hash=inputs.secret_data.compute_fingerprint(),
+            source_hash=compute_source_hash(staged),
+        )
 
     def record_genesis(directory, genesis, blob_paths):
         published.update(genesis=genesis, blob_count=len(blob_paths))
 
     published = {}
-    monkeypatch.setattr(calibrator, "calibrate_gate", skip_warm_up)
-    monkeypatch.setattr(calibrator, "check_datasets", lambda *_: None)  # Sizes for the warm-up.
-    monkeypatch.setattr("mirelay.operator.secret_check.check_secret_losses", lambda *_: None)
-    monkeypatch.setattr("mirelay.operator.trial_turns.run_trial_turns", lambda *_, **__: ())
-    monkeypatch.setattr("mirelay.operator.initialization.initialize_data_directory", record_genesis)
+    monkeypatch.setattr(creation, "_fit_checked_model", skip_fitting)
+    monkeypatch.setattr(checks, "check_datasets", lambda *_: None)  # They are too small.
+    monkeypatch.setattr(
+        "mirelay.operator.genesis.directories.initialize_data_directory", record_genesis
+    )
     task = load_task("masked-photos", OPTIONS)
     pretrained = ModelRunner(task).create_initial_weights(7)
     save_weights(pretrained, tmp_path / "checkpoint")
@@ -67,7 +74,6 @@ def test_network_holds_the_packs_the_checkpoint_and_the_pinned_file(
     assert genesis.weights_hash == pretrained.compute_hash()
     assert genesis.task.source_hash == hashlib.sha256(SOURCE).hexdigest()
     assert (genesis.task.public_data, published["blob_count"]) == (None, 1)
-    assert "Warning: turns would fail." in caplog.text
     assert "public_data is neither used nor published" in caplog.text
     config = load_config(layout.get_config_path(Role.VALIDATOR, 0), ValidatorConfig)
     assert config.task_file.read_bytes() == SOURCE
@@ -78,10 +84,10 @@ def test_network_holds_the_packs_the_checkpoint_and_the_pinned_file(
 
 
 def test_secret_photo_in_the_training_directory_is_refused(specification, tmp_path, monkeypatch):
-    monkeypatch.setattr(calibrator, "MIN_SECRET_EXAMPLE_COUNT", 4)
-    monkeypatch.setattr(calibrator, "MIN_TRAINING_EXAMPLE_COUNT", 4)
+    monkeypatch.setattr(checks, "MIN_SECRET_EXAMPLE_COUNT", 4)
+    monkeypatch.setattr(checks, "MIN_TRAINING_EXAMPLE_COUNT", 4)
     write_photos(specification.training_data / "album", [4, 5])
-    with pytest.raises(calibrator.CalibrationError, match="training_data share 2 examples"):
+    with pytest.raises(ConfigError, match="training_data share 2 examples"):
         initialize_network(specification, tmp_path / "network")
     assert not (tmp_path / "network").exists()
 
@@ -90,4 +96,4 @@ def test_dry_run_refuses_a_checkpoint_of_another_model(specification, tmp_path):
     runner = ModelRunner(load_task("masked-photos", {"preset": "micro"}))
     save_weights(runner.create_initial_weights(0), tmp_path / "checkpoint")
     with pytest.raises(TaskError, match="does not match the task's model"):
-        plan_network(replace(specification, checkpoint=tmp_path / "checkpoint", parameters={}))
+        check_network(replace(specification, checkpoint=tmp_path / "checkpoint", parameters={}))

@@ -7,7 +7,7 @@ import pytest
 import torch
 from msgspec.structs import replace
 
-from mirelay.operator.initial_model import calibrate_model, check_training
+from mirelay.operator.genesis.creation import check_network, create_initial_model
 from mirelay.operator.used_examples import UsedExamples, require_disjoint_datasets
 from mirelay.protocol.config_files import ConfigError
 from mirelay.tasks.text.dataset import load_text
@@ -102,7 +102,7 @@ def test_reused_files_are_refused_and_chance_matches_are_not(tmp_path, sequence_
         used.require_unused(load_text(second, sequence_length), "second")
 
 
-@pytest.mark.parametrize("check_specification", [check_training, calibrate_model])
+@pytest.mark.parametrize("check_specification", [check_network, create_initial_model])
 def test_init_refuses_secret_text_that_is_shifted_training_text(tmp_path, check_specification):
     text = np.random.default_rng(0).bytes(300_000).hex()
     for name, content in (("training", text), ("secret", "A new line\n" + text[:100_000])):

@@ -1,8 +1,10 @@
 """Runs the `mirelay` command. Within the test's process, no event loop may be running."""
 
 import asyncio
+import itertools
 import json
 import os
+import re
 import tempfile
 from pathlib import Path
 
@@ -11,6 +13,8 @@ from click.testing import CliRunner
 from mirelay.cli.main import main
 from tests.support.fork_server import ForkedProcess
 from tests.support.waiting import TIMEOUT_S
+
+_PROGRESS_PATTERN = re.compile(r"\w+ing [^:]+: (started|(running for|finished in|\d+%,) .*)")
 
 
 def run_mirelay(*arguments):
@@ -41,5 +45,5 @@ def get_error_message(*arguments):
     """Require a failure, and return its single line of explanation."""
     result = run_mirelay(*arguments)
     assert (result.exit_code, result.stdout) == (1, ""), result.output
-    (line,) = result.stderr.splitlines()
+    (line,) = itertools.filterfalse(_PROGRESS_PATTERN.fullmatch, result.stderr.splitlines())
     return line

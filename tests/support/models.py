@@ -3,7 +3,7 @@
 import msgspec
 import numpy as np
 
-from mirelay.operator.initial_model import InitialModel
+from mirelay.operator.genesis.model import InitialModel
 from mirelay.operator.specification import NetworkSpecification
 from mirelay.tasks.recipe import RecipeSettings
 from mirelay.weights.manifest import Manifest, TensorRole, TensorSpec

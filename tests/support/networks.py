@@ -10,8 +10,8 @@ from mirelay.client.exports import export_ledger
 from mirelay.client.network_client import NetworkClient
 from mirelay.ledger.verification import verify_ledger
 from mirelay.operator.administration import Operator
-from mirelay.operator.initial_model import calibrate_model
-from mirelay.operator.initialization import write_network
+from mirelay.operator.genesis.creation import create_initial_model
+from mirelay.operator.genesis.directories import write_network
 from mirelay.protocol.api import MIN_INDEX_HEADER
 from mirelay.protocol.entries import (
     STORED_ENTRY_DECODER,
@@ -64,7 +64,7 @@ def run_tiny_task(directory, replica_count, parameters=None):
             turn_seconds=60.0,  # The step count ends each turn, also on a loaded machine.
             **paths,
         )
-        with run_cluster(specification, calibrate_model(specification), directory) as cluster:
+        with run_cluster(specification, create_initial_model(specification), directory) as cluster:
             cluster.start_nodes(Role.VALIDATOR)
             yield cluster
 

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from mirelay.operator.initial_model import TrainingInputs, check_inputs
+from mirelay.operator.genesis.checks import check_datasets
 from mirelay.protocol.config_files import ConfigError
 from mirelay.tasks.text.dataset import load_text
 from tests.validation.offline_chain import ClusterDataset
@@ -11,10 +11,6 @@ from tests.validation.offline_chain import ClusterDataset
 LICENCE = (
     "Permission is granted to use, copy, modify and distribute this text for any purpose.\n" * 4
 )
-
-
-def check_overlap(training_data, secret_data):
-    check_inputs(TrainingInputs(None, None, training_data, secret_data))
 
 
 def create_text(directory, seeds):
@@ -27,9 +23,9 @@ def create_text(directory, seeds):
 
 def test_text_may_share_a_licence_but_no_file(tmp_path):
     training_data = create_text(tmp_path / "training", range(16))
-    check_overlap(training_data, create_text(tmp_path / "secret", range(16, 24)))
+    check_datasets(training_data, create_text(tmp_path / "secret", range(16, 24)))
     with pytest.raises(ConfigError, match="of secret_data is also in training_data"):
-        check_overlap(training_data, create_text(tmp_path / "overlapping", range(15, 23)))
+        check_datasets(training_data, create_text(tmp_path / "overlapping", range(15, 23)))
 
 
 @pytest.mark.parametrize(
@@ -47,6 +43,6 @@ def test_examples_are_recognized_in_values_that_are_not_tensors(convert_vectors)
             return f"{id(self):x}"
 
     training_data = ConvertedDataset(1, 2048)
-    check_overlap(training_data, ConvertedDataset(2, 1024))
+    check_datasets(training_data, ConvertedDataset(2, 1024))
     with pytest.raises(ConfigError, match="of secret_data is also in training_data"):
-        check_overlap(training_data, ConvertedDataset(1, 2048))
+        check_datasets(training_data, ConvertedDataset(1, 2048))

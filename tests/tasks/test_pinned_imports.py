@@ -9,7 +9,7 @@ from unittest.mock import Mock
 import msgspec
 import pytest
 
-from mirelay.operator import initialization
+from mirelay.operator.genesis import directories
 from mirelay.operator.specification import ReplicaSpecification
 from mirelay.protocol.network import TaskSpecification
 from mirelay.tasks.pinning import find_trusted_task_file, load_pinned_task
@@ -94,11 +94,11 @@ def test_new_network_records_the_hashes(tmp_path, monkeypatch):
     (tmp_path / "own_helper.py").touch()
     (task_file := tmp_path / "file.py").write_text("import own_helper")
     monkeypatch.syspath_prepend(tmp_path)
-    monkeypatch.setattr(initialization, "initialize_data_directory", write_genesis := Mock())
+    monkeypatch.setattr(directories, "initialize_data_directory", write_genesis := Mock())
     replicas = (ReplicaSpecification(port=1, internal_port=2),)
     specification = create_specification(tmp_path, replicas, task="file", task_file=task_file)
     model = replace(create_stub_model(), source_hash="1" * 64)
-    initialization.write_network(specification, model, tmp_path / "network")
+    directories.write_network(specification, model, tmp_path / "network")
     assert write_genesis.call_args.args[1].task.import_hashes.keys() == {"own_helper"}
 
 

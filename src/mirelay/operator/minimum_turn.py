@@ -1,8 +1,7 @@
 """Keeps the steps for the task's `min_example_count` within `turn_timeout_ms`."""
 
-import math
 from pathlib import Path
-from typing import TYPE_CHECKING, Literal
+from typing import Literal
 
 import msgspec
 
@@ -12,51 +11,13 @@ from mirelay.protocol.network import Parameters
 from mirelay.protocol.types import Message, Natural
 from mirelay.storage.files import write_file_atomically
 
-if TYPE_CHECKING:
-    from mirelay.tasks.recipe import RecipeSettings
-    from mirelay.tasks.runner import ModelRunner
-    from mirelay.tasks.task import Dataset
-    from mirelay.weights.model_weights import Weights
-
 MINIMUM_TURN_FILE = "minimum-turn.json"
 _SLOW_MACHINE_RATIO = 4  # The default timeout admits steps this much slower than the operator's.
-_TIMING_COUNT = 3  # Load only lengthens a timing, so the shortest one counts.
 
 
 class _MinimumTurn(Message, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     duration_ms: Natural
-
-
-def measure_minimum_turn_ms(
-    runner: "ModelRunner",
-    recipe: "RecipeSettings",
-    weights: "Weights",
-    dataset: "Dataset",
-    parameters: Parameters,
-) -> int:
-    """Return what a contributor with this machine reserves for the required steps, or 0 for one."""
-    # Imported here, because `network set` needs neither NumPy nor torch.
-    import numpy as np
-
-    from mirelay.contributor.work import REQUIRED_STEP_MARGIN, count_required_steps
-    from mirelay.validation.warmup import WarmupTrainer
-
-    if (step_count := count_required_steps(runner.task, recipe.batch_size)) == 1:
-        return 0
-    trainer = WarmupTrainer(
-        runner,
-        recipe,
-        dataset,
-        version=0,
-        bits_per_parameter=parameters.bits_per_parameter,
-        random_generator=np.random.default_rng(0),
-    )
-    turn_seconds = parameters.turn_duration_ms / 1000
-    step_seconds = min(
-        trainer.measure_step_seconds(weights, turn_seconds) for _ in range(_TIMING_COUNT)
-    )
-    return math.ceil(1000 * REQUIRED_STEP_MARGIN * step_count * step_seconds)
 
 
 def extend_turn_timeout(parameters: Parameters, minimum_turn_ms: int) -> Parameters:
@@ -101,6 +62,4 @@ def load_minimum_turn_ms(directory: Path) -> int:
     except FileNotFoundError:
         return 0
     except (msgspec.DecodeError, UnicodeError) as error:
-        raise ConfigError(
-            f"{path} is invalid: {error}. Delete it, or run `mirelay network recalibrate`."
-        ) from error
+        raise ConfigError(f"{path} is invalid: {error}. Delete it.") from error

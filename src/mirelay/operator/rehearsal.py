@@ -1,17 +1,20 @@
 """Relays the operator's own examples offline, to predict a network (journal/rehearsal.md)."""
 
-import dataclasses
-import math
 from collections.abc import Callable, Iterator
 from statistics import fmean
 
 import numpy as np
 
 from mirelay.contributor.work import get_min_example_count
-from mirelay.operator.estimates import Quality
+from mirelay.operator.estimates import DailyEstimate, Quality
 from mirelay.operator.forecasts import Rehearsal
-from mirelay.operator.initial_model import InitialModel, load_training_inputs, train_initial_model
-from mirelay.operator.initial_training import InitialTrainer
+from mirelay.operator.genesis.creation import create_initial_model
+from mirelay.operator.genesis.directories import estimate_network
+from mirelay.operator.genesis.fitting import ModelFitter
+from mirelay.operator.genesis.inputs import load_training_inputs
+from mirelay.operator.genesis.model import InitialModel
+from mirelay.operator.genesis.phases import PhaseRunner
+from mirelay.operator.genesis.training import InitialTrainer
 from mirelay.operator.offline_chain import OfflineChain, TurnResult
 from mirelay.operator.specification import NetworkSpecification
 from mirelay.protocol.config_files import ConfigError
@@ -28,34 +31,30 @@ def rehearse_network(
     specification: NetworkSpecification,
     turn_count: int,
     collection_size: int,
+    phases: PhaseRunner,
     on_progress: Callable[[float], None],
-) -> Rehearsal:
+) -> tuple[Rehearsal, DailyEstimate]:
     """Run at least `turn_count` turns. If the examples are too few, the relay is repeated."""
-    inputs = load_training_inputs(specification)
+    inputs = load_training_inputs(specification, phases.add_cost)
+    estimate = estimate_network(specification, inputs.weights.manifest)
     runner, dataset, seed = inputs.runner, inputs.training_data, specification.seed
     sizes = _list_sizes(
         len(dataset), turn_count, collection_size, get_min_example_count(runner.task)
     )
-    model = train_initial_model(specification, inputs, lambda share: on_progress(0.5 * share))
-    if model.training is None:
-        raise ConfigError("A rehearsal requires a higher initial_training_seconds.")
+    alone = create_initial_model(specification, phases, inputs).training
+    model = ModelFitter(specification, inputs, phases, _INITIAL_SHARE).fit_model()
+    if alone is None or (start := model.training) is None:
+        raise RuntimeError("a fitted model has no training summary")
     generator = np.random.default_rng(seed)
-    indices = generator.permutation(len(dataset))
+    indices = generator.permutation(len(dataset))  # `ModelFitter` has trained on the first ones.
     trainer = InitialTrainer(runner, model.recipe, dataset, inputs.secret_data)
-    weights, start = trainer.train_weights(
-        inputs.pretrained_weights or runner.create_initial_weights(seed),
-        indices[: int(_INITIAL_SHARE * len(dataset))],
-        math.ceil(_INITIAL_SHARE * specification.count_initial_steps(model.calibration.step_count)),
-        lambda share: on_progress(0.5 + 0.1 * share),
-    )
-    alone, model = model.training, dataclasses.replace(model, weights=weights)
     parameters = specification.create_uncalibrated_parameters()
     results: list[TurnResult] = []
     qualities: list[Quality] = []
 
     def record_result(result: TurnResult) -> None:
         results.append(result)
-        on_progress(0.6 + 0.4 * min(len(results) / turn_count, 1))
+        on_progress(min(len(results) / turn_count, 1))
 
     while len(results) < turn_count:
         collections = split_into_collections(
@@ -69,7 +68,7 @@ def rehearse_network(
         export = average_weights(_relay_collections(chain, dataset, collections, record_result))
         qualities.append(trainer.evaluate_weights(export))
     accuracies = [item.accuracy for item in qualities if item.accuracy is not None]
-    return Rehearsal(
+    rehearsal = Rehearsal(
         alone=alone,
         relay_start=start,
         relay_quality=Quality(
@@ -82,6 +81,7 @@ def rehearse_network(
         credits_per_turn=fmean(max(result.credits, 0) for result in results),
         validator_cpu_s_per_turn=fmean(result.validation_s for result in results),
     )
+    return rehearsal, estimate
 
 
 def _list_sizes(example_count: int, turn_count: int, mean_size: int, min_size: int) -> Indices:
@@ -96,7 +96,7 @@ def _list_sizes(example_count: int, turn_count: int, mean_size: int, min_size: i
 
 
 def _count_used_examples(model: InitialModel, sizes: Indices) -> int:
-    return int(sizes.clip(max=model.calibration.step_count * model.recipe.batch_size).sum())
+    return int(sizes.clip(max=model.limits.step_count * model.recipe.batch_size).sum())
 
 
 def _relay_collections(
@@ -106,7 +106,7 @@ def _relay_collections(
     on_result: Callable[[TurnResult], None],
 ) -> Iterator[Weights]:
     """Run one turn on each collection, and yield the heads that an export would average."""
-    step_count, recipe = chain.model.calibration.step_count, chain.model.recipe
+    step_count, recipe = chain.model.limits.step_count, chain.model.recipe
     for index, indices in enumerate(collections):
         child = chain.train_child(dataset, indices, step_count, seed=int(indices[0]))
         on_result(chain.submit_child(child))

@@ -7,22 +7,23 @@ import math
 from pathlib import Path
 from typing import NamedTuple
 
+import numpy as np
+
+from mirelay.operator.genesis.staging import pack_directory
 from mirelay.operator.node_files import copy_private_data
-from mirelay.operator.staged_inputs import pack_directory
 from mirelay.protocol.config_files import ConfigError
 from mirelay.storage.directories import create_temporary_directory
 from mirelay.tasks.backend_selection import compute_practice_loss
 from mirelay.tasks.quality import measure_quality
 from mirelay.tasks.runner import ModelRunner
-from mirelay.tasks.task import Dataset, Task
-from mirelay.validation.output_cache import (
+from mirelay.tasks.task import Dataset, GroupedDataset, Indices, Task
+from mirelay.validation.secret_sample import (
     MIN_SECRET_EXAMPLE_COUNT,
-    HashedWeights,
-    OutputCache,
-    select_evaluation_indices,
 )
 from mirelay.validator.secret_data import repack_secret_data
 from mirelay.weights.model_weights import Weights
+
+_MAX_CHECKED_EXAMPLE_COUNT = 8192
 
 
 class NonFiniteLossError(ConfigError):
@@ -98,26 +99,29 @@ def _repack_secret(
     raise error
 
 
+def list_checked_indices(dataset: Dataset) -> Indices:
+    """Return all examples, or a sample that includes those of the published evaluation."""
+    return np.random.default_rng(0).permutation(len(dataset))[:_MAX_CHECKED_EXAMPLE_COUNT]
+
+
 def check_secret_losses(runner: ModelRunner, weights: Weights, dataset: Dataset) -> None:
-    """Require a finite loss and gradient of `weights` on every example that validators read."""
-    version, offsets = HashedWeights("checked", weights), range(MIN_SECRET_EXAMPLE_COUNT)
+    """Require enough examples, and a finite loss of `weights` on each."""
+    if len(dataset) < MIN_SECRET_EXAMPLE_COUNT:
+        raise ConfigError(
+            f"secret_data has {len(dataset)} examples, expected at least {MIN_SECRET_EXAMPLE_COUNT}"
+        )
     try:
-        cache = OutputCache(runner, dataset, seed=0)
-        outputs = cache.compute_outputs(version, offsets)
-        cache.get_groups(offsets)
-        loss, _ = measure_quality(runner, weights, dataset, select_evaluation_indices(dataset))
+        losses = runner.compute_losses(weights, dataset, indices := list_checked_indices(dataset))
+        measure_quality(runner, weights, dataset, indices[: runner.task.recipe.batch_size])
+        if isinstance(dataset, GroupedDataset):
+            dataset.get_groups(indices)
         practice_loss = compute_practice_loss(runner, weights, dataset)
     except Exception as error:  # A custom task can raise any type.
         raise ConfigError(
             f"Validators cannot evaluate secret_data: {type(error).__name__}: {error}"
         ) from error
-    if count := sum(int((~item.is_finite).sum()) for item in outputs):
+    if (count := np.count_nonzero(~np.isfinite(losses))) or not math.isfinite(practice_loss):
         raise NonFiniteLossError(
-            f"The loss is not finite on {count} of the {len(offsets)} examples that validators "
-            "read from secret_data. Remove the examples that contain NaN or infinity."
-        )
-    if not math.isfinite(loss + practice_loss):
-        raise NonFiniteLossError(
-            "The loss is not finite on the examples of secret_data that the published evaluation "
-            "and the backend selection read. Remove the examples that contain NaN or infinity."
+            f"The loss is not finite on {max(count, 1)} of the {len(indices)} examples of "
+            "secret_data that were checked. Remove the examples that contain NaN or infinity."
         )

@@ -20,6 +20,7 @@ LOOPBACK_HOST = "127.0.0.1"
 MAX_VALIDATOR_COUNT = 64
 MAX_CERTIFICATE_DAYS = 36_500
 _INITIAL_TRAINING_TURN_COUNT = 20
+_WARMUP_TURN_COUNT = 6  # Turns from random weights are unlike all later ones.
 _MAX_DEFAULT_INITIAL_TRAINING_S = 1800
 
 CertificateDays = Annotated[int, Meta(ge=1, le=MAX_CERTIFICATE_DAYS)]
@@ -55,25 +56,31 @@ class ReplicaSpecification(Message, frozen=True, kw_only=True):
         )
 
 
+def _list_local_replicas() -> tuple[ReplicaSpecification, ...]:
+    return tuple(
+        ReplicaSpecification(port=7400 + index, internal_port=7500 + index) for index in range(3)
+    )
+
+
 class NetworkSpecification(Message, frozen=True, kw_only=True):
     """The input of `network init`. Paths in a file are relative to that file."""
 
     format_version: Literal[1] = 1
-    name: Annotated[str, Meta(min_length=1, max_length=100)]
-    task: str
+    name: Annotated[str, Meta(min_length=1, max_length=100)] = "mirelay"
+    task: str = ""  # Default: the built-in task for the pretrained model.
     task_file: Path | None = None  # Defines a custom task, which `task` then names.
     # A safetensors file, or a timm or transformers model's directory. Default: random weights.
     checkpoint: Path | None = None
     pretrained_model: str | None = None  # Such a directory's name on the Hugging Face Hub.
     task_options: dict[str, Any] = msgspec.field(default_factory=dict)
-    training_data: Path  # Trains version 0 and the calibration turns. It is not distributed.
+    training_data: Path  # Trains version 0. It is not distributed.
     secret_data: Path  # Copied to every validator.
     public_data: Path | None = None  # Ignored with a warning: a network publishes no examples.
-    turn_seconds: Annotated[float, Meta(ge=0.01, le=86_400)]
-    step_count: Positive | None = None  # Of a calibration turn. Default: fill `turn_seconds`.
+    turn_seconds: Annotated[float, Meta(ge=0.01, le=86_400)] = 60.0
+    step_count: Positive | None = None  # Of a full turn. Default: fill `turn_seconds`.
     initial_training_seconds: TrainingSeconds | None = None
     seed: Natural = 0
-    replicas: tuple[ReplicaSpecification, ...]
+    replicas: tuple[ReplicaSpecification, ...] = msgspec.field(default_factory=_list_local_replicas)
     validator_count: Annotated[int, Meta(ge=1, le=MAX_VALIDATOR_COUNT)] | None = None
     validator_metrics: MetricsAddress | None = None  # The same address for every validator.
     pool_funding: Natural = 0
@@ -87,6 +94,14 @@ class NetworkSpecification(Message, frozen=True, kw_only=True):
     parameters: dict[str, int | bool | str] = msgspec.field(default_factory=dict)
 
     def __post_init__(self) -> None:
+        if not (
+            self.task
+            or self.pretrained_model
+            or (self.checkpoint and not self.checkpoint.is_file())
+        ):
+            raise ValueError(
+                "`task` is required, unless the specification names a pretrained model"
+            )
         if len(self.replicas) not in REPLICA_COUNTS:
             raise ValueError(
                 f"replicas has {len(self.replicas)} entries, expected one of {REPLICA_COUNTS}"
@@ -117,13 +132,14 @@ class NetworkSpecification(Message, frozen=True, kw_only=True):
             seconds = min(
                 _INITIAL_TRAINING_TURN_COUNT * self.turn_seconds, _MAX_DEFAULT_INITIAL_TRAINING_S
             )
-        return round(turn_step_count * seconds / self.turn_seconds)
+        step_count = round(turn_step_count * seconds / self.turn_seconds)
+        return step_count or _WARMUP_TURN_COUNT * turn_step_count
 
     def check_data_paths(self) -> None:
         """Refuse missing data, and secret data that is also used for another purpose."""
-        for key in ("training_data", "secret_data"):
-            if not getattr(self, key).exists():
-                raise ConfigError(f"{key} does not exist: {getattr(self, key)}")
+        for key in ("training_data", "secret_data", "checkpoint"):
+            if (path := getattr(self, key)) and not path.exists():
+                raise ConfigError(f"{key} does not exist: {path}")
         if self.secret_data.samefile(self.training_data):
             raise ConfigError(
                 f"secret_data and training_data are the same file: {self.secret_data}"

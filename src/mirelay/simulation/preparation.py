@@ -10,13 +10,10 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from mirelay.operator.administration import Operator
-from mirelay.operator.initial_model import (
-    InitialModel,
-    calibrate_model,
-    load_initial_model,
-    save_initial_model,
-)
-from mirelay.operator.initialization import write_network
+from mirelay.operator.genesis.creation import create_initial_model
+from mirelay.operator.genesis.directories import write_network
+from mirelay.operator.genesis.model import InitialModel
+from mirelay.operator.genesis.phases import PhaseRunner, ProgressCallback
 from mirelay.operator.layout import CERTIFICATE_FILE, TLS_KEY_FILE, NetworkLayout
 from mirelay.operator.specification import LOOPBACK_HOST, NetworkSpecification, ReplicaSpecification
 from mirelay.protocol.config_files import ConfigError
@@ -31,6 +28,7 @@ from mirelay.simulation.baselines.runs import (
 from mirelay.simulation.data.files import ContributorData, SplitWriter
 from mirelay.simulation.data.synthetic import SyntheticWriter
 from mirelay.simulation.description import NETWORK_DIRECTORY_NAME
+from mirelay.simulation.saved_model import load_initial_model, save_initial_model
 from mirelay.simulation.scenario import (
     FORGED_EVIDENCE,
     PROTOCOL_BEHAVIORS,
@@ -59,7 +57,7 @@ class PreparedInputs:
     def baseline_inputs(self) -> BaselineInputs:
         return BaselineInputs(
             self.model.weights,
-            self.model.calibration.step_count,
+            self.model.limits.step_count,
             self.contributor_data.collection_paths,
             self.test_data_path,
             self.specification.training_data,
@@ -93,9 +91,9 @@ async def prepare_network(
     directory: Path,
     model_directory: Path | None = None,
 ) -> PreparedNetwork:
-    """A cancellation takes effect after the current warm-up turn."""
+    """A cancellation takes effect after the current batch."""
 
-    def create_network(on_progress: Callable[[float], None]) -> PreparedNetwork:
+    def create_network(on_progress: ProgressCallback) -> PreparedNetwork:
         inputs = prepare_inputs(scenario, directory, model_directory, on_progress)
         if scenario.run_reference:
             check_reference_data(scenario, inputs.baseline_inputs)
@@ -117,7 +115,7 @@ def prepare_inputs(
     scenario: Scenario,
     directory: Path,
     model_directory: Path | None = None,
-    on_progress: Callable[[float], None] = lambda share: None,
+    on_progress: ProgressCallback = lambda progress: None,
 ) -> PreparedInputs:
     """Write the datasets, and train or load version 0."""
     strategy_names = sorted({*scenario.population.list_behaviors()}.difference(PROTOCOL_BEHAVIORS))
@@ -159,16 +157,16 @@ def prepare_inputs(
     if model_directory is not None and is_saved:
         model = load_initial_model(specification, model_directory)
     else:
-        model = calibrate_model(specification, on_progress)
+        model = create_initial_model(specification, PhaseRunner(on_progress))
         if model_directory is not None:
             save_initial_model(model, model_directory)
     if model_directory is not None and scenario.dataset is not None:
         _pin_training_data(model_directory, training_data.compute_fingerprint(), is_saved)
     # A shard covers every turn at the calibrated speed, and twice its share at the highest.
     shared_step_count = math.ceil(
-        2 * model.calibration.max_step_count / scenario.population.honest_count
+        2 * model.limits.max_step_count / scenario.population.honest_count
     )
-    step_count = max(model.calibration.step_count, shared_step_count)
+    step_count = max(model.limits.step_count, shared_step_count)
     turn_example_count = runner.count_required_examples(step_count)
     return PreparedInputs(
         specification,

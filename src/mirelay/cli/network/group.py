@@ -4,7 +4,7 @@ import shlex
 import sys
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import click
@@ -13,6 +13,7 @@ from msgspec.structs import asdict
 from mirelay.cli.common import exclusive_json_option, print_result, run_command
 from mirelay.cli.network import control, credits, members, recipes
 from mirelay.cli.network.options import create_progress_reporter, directory_option
+from mirelay.cli.network.phase_reporter import PhaseReporter
 from mirelay.cli.network.text import (
     format_estimate,
     format_health,
@@ -21,9 +22,10 @@ from mirelay.cli.network.text import (
 )
 from mirelay.operator.administration import Operator
 from mirelay.operator.diagnosis import fetch_conclusive_health, find_stall, list_findings
-from mirelay.operator.estimates import DailyEstimate
 from mirelay.operator.forecasts import list_forecasts
+from mirelay.operator.genesis.phases import PhaseRunner
 from mirelay.operator.layout import NetworkLayout
+from mirelay.operator.parameter_rules import check_gate_timeout, check_parameter_rules
 from mirelay.operator.specification import NetworkSpecification
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Role
@@ -42,20 +44,25 @@ def network() -> None:
 @directory_option
 @exclusive_json_option
 def create_network(specification: Path, is_dry_run: bool, directory: Path, as_json: bool) -> None:
-    """Calibrate and create the network that the TOML file SPECIFICATION describes."""
-    # Imported here, because the other commands need neither NumPy nor the ledger.
-    from mirelay.operator.initial_model import check_training
-    from mirelay.operator.initialization import initialize_network
+    """Create the network that the TOML file SPECIFICATION describes.
 
+    After an interruption, the same command resumes.
+    """
     if not is_dry_run:
         require_empty_directory(directory)  # Before the indexing, which can take minutes.
-    with _open_specification(specification) as (settings, estimate):
-        estimate_text = "\n".join(format_estimate(estimate, settings.pool_funding))
-        if is_dry_run:
-            check_training(settings)
-            print_result({"estimate": estimate}, as_json, estimate_text)
-            return
-        model = initialize_network(settings, directory, create_progress_reporter("Training"))
+    phases = PhaseRunner(PhaseReporter().report_progress)
+    with _open_specification(specification, phases) as settings:
+        # Imported here, because the other commands need neither torch nor the ledger.
+        from mirelay.operator.genesis.creation import check_network, initialize_network
+        from mirelay.operator.genesis.directories import estimate_network
+
+        model = None if is_dry_run else initialize_network(settings, directory, phases)
+        manifest = model.weights.manifest if model else check_network(settings, phases)
+    estimate = estimate_network(settings, manifest)
+    estimate_text = "\n".join(format_estimate(estimate, settings.pool_funding))
+    if model is None:
+        print_result({"estimate": estimate}, as_json, estimate_text)
+        return
     layout = NetworkLayout(directory)
     invite = layout.load_invite()
     commands = [
@@ -106,28 +113,36 @@ def print_rehearsal(
     specification: Path, turn_count: int, collection_size: int, as_json: bool
 ) -> None:
     """Predict the quality and the costs of SPECIFICATION from its own data. Creates no network."""
-    with _open_specification(specification) as (settings, estimate):
+    phases = PhaseRunner(PhaseReporter().report_progress)
+    with _open_specification(specification, phases) as settings:
         from mirelay.operator.rehearsal import rehearse_network  # It loads torch.
 
         reporter = create_progress_reporter("Rehearsing")
-        rehearsal = rehearse_network(settings, turn_count, collection_size, reporter)
+        rehearsal, estimate = rehearse_network(
+            settings, turn_count, collection_size, phases, reporter
+        )
     forecasts = list_forecasts(rehearsal, estimate)
     text = "\n".join(format_rehearsal(rehearsal, forecasts))
     print_result({"measured": rehearsal, "extrapolated": forecasts}, as_json, text)
 
 
 @contextmanager
-def _open_specification(path: Path) -> Iterator[tuple[NetworkSpecification, DailyEstimate]]:
-    """Check the settings and the model, then index the photos."""
+def _open_specification(path: Path, phases: PhaseRunner) -> Iterator[NetworkSpecification]:
+    """Check the settings, import a pretrained model, and index the datasets."""
     from mirelay.cli.indexing import index_with_progress
-    from mirelay.operator.initialization import plan_network
-    from mirelay.operator.staged_inputs import stage_inputs
+    from mirelay.operator.genesis.inputs import load_specified_task
+    from mirelay.operator.genesis.staging import stage_inputs
 
-    with stage_inputs(load_config(path, NetworkSpecification)) as settings:
-        estimate = plan_network(settings)
+    settings = load_config(path, NetworkSpecification)
+    check_parameter_rules(parameters := settings.create_uncalibrated_parameters())
+    check_gate_timeout(parameters)
+    with ExitStack() as stack:
+        with phases.track_phase("Importing the model"):
+            settings = stack.enter_context(stage_inputs(settings))
+            load_specified_task(settings)  # It checks the options and the recipe.
         for data_path in (settings.training_data, settings.secret_data):
             index_with_progress(settings.task, settings.task_options, data_path)
-        yield settings, estimate
+        yield settings
 
 
 @network.command("invite")

@@ -1,24 +1,18 @@
-"""Creates a network: its authority, keys, genesis record and one directory per process."""
+"""Writes a network: its authority, keys, genesis record and one directory per process."""
 
 import os
 import tempfile
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from contextlib import AbstractContextManager
 from pathlib import Path
 
 from blake3 import blake3
 from msgspec import UNSET
-from msgspec.structs import replace
 
 from mirelay.ledger.machine import create_genesis_entry
 from mirelay.operator.estimates import DailyEstimate, estimate_day
+from mirelay.operator.genesis.model import InitialModel
 from mirelay.operator.genesis_weights import write_genesis_weights
-from mirelay.operator.initial_model import (
-    InitialModel,
-    calibrate_model,
-    load_model,
-    load_specified_task,
-)
 from mirelay.operator.layout import (
     NetworkLayout,
     OperatorConfig,
@@ -27,18 +21,14 @@ from mirelay.operator.layout import (
 from mirelay.operator.minimum_turn import fit_default_timeout, save_minimum_turn_ms
 from mirelay.operator.node_files import NodeWriter
 from mirelay.operator.parameter_rules import (
-    check_gate_timeout,
-    check_parameter_rules,
     check_upload_size,
     check_upload_time,
 )
 from mirelay.operator.specification import NetworkSpecification
-from mirelay.operator.staged_inputs import pack_directory, stage_inputs
-from mirelay.operator.used_examples import TRAINING_RECORD_NAME, UsedExamples
-from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Genesis, Member, Parameters, Role, TaskSpecification
-from mirelay.protocol.node_config import Peer, ValidatorConfig
+from mirelay.protocol.node_config import Peer
 from mirelay.protocol.signing import SigningKey
+from mirelay.protocol.steering import Steering
 from mirelay.protocol.tls import create_authority
 from mirelay.protocol.types import BlobReference, encode_canonical_json
 from mirelay.replica.disk.data_directory import initialize_data_directory
@@ -47,7 +37,7 @@ from mirelay.tasks.recipe import encode_recipe
 from mirelay.tasks.registry import find_task_source
 from mirelay.tasks.sequences.options import SEQUENCE_SUFFIXES
 from mirelay.tasks.source_imports import compute_import_hashes
-from mirelay.validation.calibration import encode_calibration
+from mirelay.validation.public_limits import encode_limits
 from mirelay.weights.manifest import Manifest, TensorRole
 from mirelay.weights.segment import get_turn_byte_budget
 
@@ -55,12 +45,8 @@ from mirelay.weights.segment import get_turn_byte_budget
 _UPLOAD_HEADROOM_FACTOR = 2
 
 
-def plan_network(specification: NetworkSpecification) -> DailyEstimate:
-    """Refuse unsafe parameters, and estimate a day. It creates the model, and trains nothing."""
-    specification.check_data_paths()
-    check_parameter_rules(specification.create_uncalibrated_parameters())
-    check_gate_timeout(specification.create_uncalibrated_parameters())
-    manifest = load_model(specification)[0].manifest
+def estimate_network(specification: NetworkSpecification, manifest: Manifest) -> DailyEstimate:
+    """Refuse parameters that an upload cannot fit, and estimate a day."""
     turn_bytes = _compute_turn_bytes(specification, manifest)
     parameters = _create_parameters(specification, turn_bytes)
     check_upload_time(parameters, turn_bytes, specification.uplink_mbit_s)
@@ -74,55 +60,31 @@ def plan_network(specification: NetworkSpecification) -> DailyEstimate:
     )
 
 
-def initialize_network(
-    specification: NetworkSpecification,
-    output_directory: Path,
-    on_progress: Callable[[float], None] = lambda share: None,
-) -> InitialModel:
-    """Run `calibrate_model`, then `write_network`, after checking that both can start."""
-    with (
-        _stage_network(output_directory) as staging_directory,
-        tempfile.TemporaryDirectory(dir=staging_directory) as input_directory,
-        stage_inputs(specification) as specification,
-    ):
-        task, pack_path = load_specified_task(specification), Path(input_directory, "secret_data")
-        secret_data = pack_directory(task, specification.secret_data, pack_path)
-        specification = replace(specification, secret_data=secret_data)
-        model = calibrate_model(specification, on_progress)
-        _write_directories(specification, model, layout := NetworkLayout(staging_directory))
-        from mirelay.operator.process_check import check_new_process  # It imports torch.
-
-        config = load_config(layout.get_config_path(Role.VALIDATOR, 0), ValidatorConfig)
-        specification = replace(specification, secret_data=config.secret_data)
-        check_new_process(specification, model.weights, model.secret_data_hash)
-        used = UsedExamples(layout.operator_directory)
-        used.save_record(TRAINING_RECORD_NAME, task.load_dataset(specification.training_data))
-        used.save_record(model.secret_data_hash, task.load_dataset(secret_data))
-    return model
-
-
 def write_network(
     specification: NetworkSpecification, model: InitialModel, output_directory: Path
 ) -> NetworkLayout:
-    """Create a network with new keys from a calibrated model, without importing torch.
+    """Create a network with new keys from an initial model, without importing torch.
 
     `output_directory` must be missing or empty. It appears complete or not at all.
     """
     specification.check_data_paths()
-    with _stage_network(output_directory) as staging_directory:
-        _write_directories(specification, model, NetworkLayout(staging_directory))
+    with stage_network(output_directory) as staging_directory:
+        write_directories(specification, model, NetworkLayout(staging_directory))
     return NetworkLayout(output_directory.absolute())
 
 
-def _stage_network(output_directory: Path) -> AbstractContextManager[Path]:
+def stage_network(output_directory: Path) -> AbstractContextManager[Path]:
+    return stage_directory(output_directory, record_directory=find_cache_directory())
+
+
+def find_cache_directory() -> Path | None:
     """A service account can have no writable home directory."""
     directory = get_initialization_record_directory()
     existing = next(filter(os.path.exists, (directory, *directory.parents)))
-    is_writable = os.access(existing, os.W_OK)
-    return stage_directory(output_directory, record_directory=directory if is_writable else None)
+    return directory if os.access(existing, os.W_OK) else None
 
 
-def _write_directories(
+def write_directories(
     specification: NetworkSpecification, model: InitialModel, layout: NetworkLayout
 ) -> None:
     operator_key = SigningKey.generate()
@@ -138,6 +100,9 @@ def _write_directories(
         options = dict(specification.task_options)
         has_processor = specification.task in SEQUENCE_SUFFIXES
         processor_paths = [Path(options.pop("processor_file"))] if has_processor else []
+        metric_paths = [Path(name) / "metric"] if model.metric_blob else []
+        if model.metric_blob:
+            metric_paths[0].write_bytes(model.metric_blob)
         genesis = Genesis(
             name=specification.name,
             operator_key=operator_key.public_key,
@@ -148,12 +113,15 @@ def _write_directories(
             task=TaskSpecification(
                 name=specification.task,
                 options_json=encode_canonical_json(options).decode(),
-                calibration_json=encode_calibration(model.calibration),
+                calibration_json=encode_limits(model.limits),
                 secret_data_hash=model.secret_data_hash,
                 recipe_json=encode_recipe(model.recipe),
                 source_hash=model.source_hash,
                 import_hashes=import_hashes or UNSET,
                 processor=_compute_blob_reference(*processor_paths) if has_processor else UNSET,
+                steering=Steering(metric=_compute_blob_reference(*metric_paths))
+                if metric_paths
+                else UNSET,
             ),
             weights_hash=model.weights.compute_hash(),
             weights=_compute_blob_reference(weights_path),
@@ -165,7 +133,9 @@ def _write_directories(
         for index in range(len(specification.replicas)):
             data_directory = layout.get_data_directory(Role.REPLICA, index)
             initialize_data_directory(
-                data_directory, genesis, [weights_path, *processor_paths, *frozen_paths.values()]
+                data_directory,
+                genesis,
+                [weights_path, *processor_paths, *frozen_paths.values(), *metric_paths],
             )
 
 

@@ -12,22 +12,23 @@ from pathlib import Path
 
 import numpy as np
 
-from mirelay.operator.initial_model import load_specified_task
+from mirelay.operator.genesis.inputs import TrainingInputs, load_specified_task
 from mirelay.operator.specification import NetworkSpecification
 from mirelay.protocol.config_files import ConfigError
 from mirelay.tasks.random_state import GlobalRandomState
 from mirelay.tasks.runner import Losses, ModelRunner
+from mirelay.tasks.task import Dataset
 from mirelay.weights.model_weights import Weights
 from mirelay.weights.snapshot import load_weights, save_weights
 
-_EXAMPLE_COUNT = 32
+_MAX_EXAMPLE_COUNT = 32
 _RELATIVE_TOLERANCE = 1e-4  # Of the mean loss. Both processes run the float32 reference backend.
 
 
 def check_new_process(
-    specification: NetworkSpecification, weights: Weights, secret_data_hash: str
+    specification: NetworkSpecification, inputs: TrainingInputs, weights: Weights
 ) -> None:
-    """Require that process to get `secret_data_hash`, and this process's losses of `weights`."""
+    """Require that process to get this process's fingerprint, and its losses of `weights`."""
     with tempfile.TemporaryDirectory() as name:
         save_weights(weights, Path(name, "weights"))
         process = subprocess.run(
@@ -44,12 +45,12 @@ def check_new_process(
                 f"with {process.returncode}: {last_line}"
             )
         actual_hash, losses = pickle.loads(Path(name, "result").read_bytes())
-    if actual_hash != secret_data_hash:
+    if actual_hash != (secret_data_hash := inputs.secret_data.compute_fingerprint()):
         raise ConfigError(
             f"secret_data had hash {secret_data_hash}, but validators would get {actual_hash}. "
             "Either the file changed, or compute_fingerprint depends on the process or the path."
         )
-    _, expected_losses = _evaluate_sample(specification, weights)
+    expected_losses = _evaluate_sample(inputs.runner, weights, inputs.secret_data)
     tolerance = _RELATIVE_TOLERANCE * float(np.abs(np.nan_to_num(expected_losses)).mean())
     if not np.allclose(losses, expected_losses, rtol=0, atol=tolerance, equal_nan=True):
         raise ConfigError(
@@ -59,16 +60,19 @@ def check_new_process(
         )
 
 
-def _evaluate_sample(specification: NetworkSpecification, weights: Weights) -> tuple[str, Losses]:
+def _evaluate_sample(runner: ModelRunner, weights: Weights, dataset: Dataset) -> Losses:
+    count = min(_MAX_EXAMPLE_COUNT, runner.task.recipe.batch_size)
+    indices = np.linspace(0, len(dataset) - 1, count, dtype=np.int64)
+    with GlobalRandomState(0).activate():
+        return runner.compute_losses(weights, dataset, indices)
+
+
+def _write_result(specification: NetworkSpecification, directory: Path) -> None:
     runner = ModelRunner(load_specified_task(specification))
     dataset = runner.task.load_dataset(specification.secret_data)
-    indices = np.linspace(0, len(dataset) - 1, _EXAMPLE_COUNT, dtype=np.int64)
-    with GlobalRandomState(0).activate():
-        return dataset.compute_fingerprint(), runner.compute_losses(weights, dataset, indices)
+    losses = _evaluate_sample(runner, load_weights(directory / "weights"), dataset)
+    (directory / "result").write_bytes(pickle.dumps((dataset.compute_fingerprint(), losses)))
 
 
 if __name__ == "__main__":
-    result = _evaluate_sample(
-        pickle.load(sys.stdin.buffer), load_weights(Path(sys.argv[1], "weights"))
-    )
-    Path(sys.argv[1], "result").write_bytes(pickle.dumps(result))
+    _write_result(pickle.load(sys.stdin.buffer), Path(sys.argv[1]))

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from mirelay.operator.genesis.defaults import complete_specification
 from mirelay.operator.layout import TASK_FILE
 from mirelay.operator.specification import NetworkSpecification
 from mirelay.protocol.config_files import ConfigError
@@ -22,7 +23,7 @@ from mirelay.tasks.task import PackingTask, Task, TaskError
 def stage_inputs(specification: NetworkSpecification) -> Iterator[NetworkSpecification]:
     """Yield a specification with a temporary task file and a converted pretrained model.
 
-    Calibration then uses exactly what is pinned and distributed, even if the originals change.
+    Training then uses exactly what is pinned and distributed, even if the originals change.
     """
     specification.check_data_paths()
     with tempfile.TemporaryDirectory() as name:
@@ -30,10 +31,10 @@ def stage_inputs(specification: NetworkSpecification) -> Iterator[NetworkSpecifi
             task_file = Path(name, TASK_FILE)
             task_file.write_bytes(read_file_source(specification.task_file).content)
             specification = replace(specification, task_file=task_file)
-        yield _import_pretrained_model(specification, Path(name, "checkpoint.safetensors"))
+        yield import_pretrained_model(specification, Path(name, "checkpoint.safetensors"))
 
 
-def _import_pretrained_model(
+def import_pretrained_model(
     specification: NetworkSpecification, checkpoint: Path
 ) -> NetworkSpecification:
     if specification.pretrained_model is not None:
@@ -42,6 +43,7 @@ def _import_pretrained_model(
         source = ModelSource(directory, directory.name)
     else:
         return specification
+    specification = complete_specification(specification, source)
     if specification.task not in MODEL_IMPORTERS:
         return replace(specification, pretrained_model=None, checkpoint=source.directory)
     options = pkgutil.resolve_name(MODEL_IMPORTERS[specification.task])(
