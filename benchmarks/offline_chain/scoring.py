@@ -1,0 +1,39 @@
+"""Scores weights on the test set, which no contributor or validator reads."""
+
+import numpy as np
+import torch
+from torch.nn import functional
+
+from mirelay.tasks.quality import measure_quality
+from mirelay.tasks.task import ClassifierTask
+
+
+def score_weights(workload, weights):
+    """Return the loss and, in percent, the accuracy and recalls or the word error rate."""
+    runner, dataset = workload.runner, workload.test_data
+    task, indices = runner.task, np.arange(len(dataset))
+    is_classifier = isinstance(task, ClassifierTask)
+    if not is_classifier and getattr(task, "name", None) != "chat":
+        loss, metrics = measure_quality(runner, weights, dataset, indices, allows_slow_metrics=True)
+        return {"loss": loss} | {name: 100 * value for name, value in metrics.items()}
+
+    def score_classes(model, batch):
+        logits, labels = task.compute_logits(model, batch).float(), batch["labels"]
+        return functional.cross_entropy(logits, labels, reduction="none"), logits.argmax(1), labels
+
+    def score_tokens(model, batch):
+        predictions = []
+        with model.get_output_embeddings().register_forward_hook(
+            lambda _, __, logits: predictions.append(logits.argmax(-1).flatten())
+        ):
+            losses = task.compute_losses(model, batch, torch.Generator())
+        return losses, torch.cat(predictions), batch["tokens"][batch["is_target"]]
+
+    batches = runner.load_batches(dataset, indices)
+    results = runner.map_batches(weights, batches, score_classes if is_classifier else score_tokens)
+    losses, predictions, labels = map(torch.cat, zip(*results, strict=True))
+    percents = 100.0 * (predictions == labels)
+    scores = {"loss": float(losses.mean()), "accuracy": float(percents.mean())}
+    if is_classifier:
+        scores["recalls"] = (labels.bincount(percents) / labels.bincount()).tolist()
+    return scores
