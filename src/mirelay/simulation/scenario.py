@@ -94,6 +94,7 @@ class TaskSettings(Message, frozen=True, kw_only=True):
     name: str = "synthetic-images"  # A built-in name, or "module:attribute".
     options: dict[str, Any] = msgspec.field(default_factory=dict)
     checkpoint: str | None = None  # Relative to the scenario file. `--checkpoint` overrides it.
+    pretrained_model: str | None = None  # As in a specification. `checkpoint` overrides it.
 
 
 class DataSettings(Message, frozen=True, kw_only=True):
@@ -211,7 +212,7 @@ class Scenario(Message, frozen=True, kw_only=True):
     def get_network_task(self, option_overrides: Mapping[str, Any] | None = None) -> TaskSettings:
         """Return the task that reads the run's dataset files."""
         name, options = self.task.name, {**self.task.options, **(option_overrides or {})}
-        if self.dataset is None:
+        if self.dataset is None or self.dataset.is_split:
             return TaskSettings(name=name, options=options)
         return TaskSettings(name=_SUBSET_TASK_NAME, options={"name": name, "options": options})
 
@@ -223,6 +224,8 @@ class Scenario(Message, frozen=True, kw_only=True):
         return next((name for name, shares in self.machines.items() if share in shares), None)
 
     def _check_dataset(self) -> None:
+        if self.task.pretrained_model and not (self.dataset and self.dataset.is_split):
+            raise ValueError("task.pretrained_model needs dataset.is_split = true")
         if self.dataset is None:
             if self.pooled is not None:
                 raise ValueError("[pooled] needs a [dataset] table")

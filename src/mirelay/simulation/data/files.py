@@ -4,6 +4,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+import numpy as np
+
 from mirelay.contributor.work import get_min_example_count
 from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.types import encode_canonical_json
@@ -11,6 +13,7 @@ from mirelay.simulation.data.settings import DatasetSettings
 from mirelay.simulation.data.split import split_dataset
 from mirelay.simulation.data.subsets import SubsetWriter, get_subset_loader
 from mirelay.simulation.scenario import Scenario
+from mirelay.tasks.task import Task
 
 
 @dataclass(frozen=True)
@@ -26,12 +29,7 @@ class SplitWriter:
     """Writes the subsets of a real dataset."""
 
     def __init__(self, scenario: Scenario, settings: DatasetSettings, directory: Path) -> None:
-        if settings.path is None:
-            raise ConfigError(
-                "The scenario has a [dataset] table without a path. Pass --data PATH."
-            )
-        if not (path := Path(settings.path)).exists():
-            raise ConfigError(f"dataset.path does not exist: {path}")
+        path = _get_dataset_path(settings)
         loader = get_subset_loader(scenario.task.name, encode_canonical_json(scenario.task.options))
         source = loader.load_source(path)
         self._scenario = scenario
@@ -64,3 +62,51 @@ class SplitWriter:
         turn_count = min(scenario.turn_count, sum(size >= min_count for size in sizes))
         cheater_path = self._writer.write_subset("cheaters", split.cheater)
         return ContributorData(paths, cheater_path, turn_count, sizes)
+
+
+class SplitLinker:
+    """Links the sets of a dataset that is already split. The seed orders the collections."""
+
+    def __init__(
+        self, task: Task, scenario: Scenario, settings: DatasetSettings, directory: Path
+    ) -> None:
+        self._task, self._scenario, self._settings = task, scenario, settings
+        self._directory = directory
+
+    def write_unskewed_dataset(self, name: str) -> Path:
+        return find_split_entry(self._settings, name)
+
+    def write_contributor_data(self, turn_example_count: int) -> ContributorData:
+        sources = sorted(find_split_entry(self._settings, "collections").glob("[!.]*"))
+        order = np.random.default_rng(self._scenario.seed).permutation(len(sources))
+        paths = [self._create_link(sources[index]) for index in order]
+        sizes = tuple(len(self._task.load_dataset(path)) for path in paths)
+        min_count = get_min_example_count(self._task)
+        if not (turn_count := sum(size >= min_count for size in sizes)):
+            raise ConfigError(f"A turn needs {min_count} examples, which no collection has.")
+        cheater_path = self._create_link(find_split_entry(self._settings, "cheaters"))
+        turn_count = min(self._scenario.turn_count, turn_count)
+        return ContributorData(paths, cheater_path, turn_count, sizes)
+
+    def _create_link(self, source: Path) -> Path:
+        (path := self._directory / source.name).symlink_to(source)
+        return path
+
+
+def find_split_entry(settings: DatasetSettings, name: str) -> Path:
+    """Return the directory or file `name`, with any suffix, of a dataset that is already split."""
+    directory = _get_dataset_path(settings).absolute()
+    if len(paths := [path for path in directory.glob(f"{name}*") if path.stem == name]) != 1:
+        raise ConfigError(
+            f"dataset.is_split is true, but {directory} has {len(paths)} entries named {name!r}. "
+            "Expected one each of training, secret, test, cheaters and collections."
+        )
+    return paths[0]
+
+
+def _get_dataset_path(settings: DatasetSettings) -> Path:
+    if settings.path is None:
+        raise ConfigError("The scenario has a [dataset] table without a path. Pass --data PATH.")
+    if not (path := Path(settings.path)).exists():
+        raise ConfigError(f"dataset.path does not exist: {path}")
+    return path

@@ -12,6 +12,8 @@ class DatasetSettings(Message, frozen=True, kw_only=True):
     """How one real dataset is split. The first three sets are unskewed."""
 
     path: str | None = None  # Relative to the scenario file. `--data` overrides it.
+    # `path` already has each set and collection, so the counts, sizes and skew below do not apply.
+    is_split: bool = False
     training_example_count: Positive = 2048
     initial_training_seconds: TrainingSeconds | None = None  # As in a network's specification.
     secret_example_count: Positive = 1024

@@ -1,0 +1,112 @@
+"""A cheap photo task: DINOv2-small's top two blocks, on frozen activations pooled to 5 tokens."""
+
+import copy
+from pathlib import Path
+
+import click
+import numpy as np
+import safetensors.torch
+import torch
+from blake3 import blake3
+from PIL import Image
+from torch import nn
+from torch.nn import functional
+from transformers import AutoModel
+from transformers.image_utils import IMAGENET_DEFAULT_MEAN, IMAGENET_DEFAULT_STD
+
+from mirelay.tasks.task import TrainingRecipe
+
+MODEL_NAME = "facebook/dinov2-small"
+IMAGE_SIZE, POOLED_GRID_SIZE, BLOCK_COUNT = 112, 2, 2
+
+
+class TopBlocks(nn.Module):
+    def __init__(self, backbone, class_count):
+        super().__init__()
+        self.blocks = nn.Sequential(*backbone.encoder.layer[-BLOCK_COUNT:])
+        self.norm = backbone.layernorm
+        self.head = nn.Linear(2 * backbone.config.hidden_size, class_count)
+
+    def forward(self, tokens):
+        tokens = self.norm(self.blocks(tokens.float()))
+        return self.head(torch.cat([tokens[:, 0], tokens[:, 1:].mean(dim=1)], dim=1))
+
+
+class TokenDataset:
+    def __init__(self, activations, labels):
+        self.activations, self.labels = activations, labels
+
+    def __len__(self):
+        return len(self.labels)
+
+    def load_batch(self, indices):
+        return {"activations": self.activations[indices], "labels": self.labels[indices]}
+
+    def get_groups(self, indices):
+        return self.labels.numpy()[indices]
+
+    def compute_fingerprint(self):
+        return blake3(safetensors.torch.save(vars(self))).hexdigest()
+
+
+class PooledTokenTask:
+    recipe = TrainingRecipe(batch_size=64)
+
+    def __init__(self, class_count=100):
+        self.class_names = [*map(str, range(class_count))]
+        self._model = TopBlocks(AutoModel.from_pretrained(MODEL_NAME), class_count)
+
+    def create_model(self):
+        return copy.deepcopy(self._model)
+
+    def get_recipe_defaults(self, is_pretrained):
+        return {"optimizer": "natural"}
+
+    def load_dataset(self, path):
+        return TokenDataset(**safetensors.torch.load_file(path))
+
+    def compute_logits(self, model, batch):
+        return model(batch["activations"])
+
+    def compute_losses(self, model, batch, generator):
+        logits = self.compute_logits(model, batch)
+        return functional.cross_entropy(logits, batch["labels"], reduction="none")
+
+    def flip_labels(self, dataset):
+        return TokenDataset(dataset.activations, (dataset.labels + 1) % len(self.class_names))
+
+
+@torch.no_grad()
+@torch.autocast("cpu", torch.bfloat16)
+def compute_activations(backbone, paths):
+    images = np.stack([Image.open(path).convert("RGB") for path in paths]) / 255
+    pixels = torch.from_numpy((images - IMAGENET_DEFAULT_MEAN) / IMAGENET_DEFAULT_STD).float()
+    pixels = functional.interpolate(pixels.permute(0, 3, 1, 2), IMAGE_SIZE, mode="bicubic")
+    tokens = nn.Sequential(backbone.embeddings, *backbone.encoder.layer[:-BLOCK_COUNT])(pixels)
+    grid = tokens[:, 1:].mT.unflatten(2, (IMAGE_SIZE // backbone.config.patch_size, -1))
+    pooled = functional.adaptive_avg_pool2d(grid, POOLED_GRID_SIZE)
+    return torch.cat([tokens[:, :1], pooled.flatten(2).mT], dim=1).bfloat16()
+
+
+@click.command(help="Converts a split photo dataset, and writes the checkpoint of this task.")
+@click.argument("photo_directory", type=click.Path(exists=True, path_type=Path))
+@click.argument("output_directory", type=Path)
+def convert_photos(photo_directory, output_directory):
+    backbone = AutoModel.from_pretrained(MODEL_NAME)
+    class_names = sorted(path.name for path in (photo_directory / "training").iterdir())
+    (output_directory / "collections").mkdir(parents=True)
+    model = TopBlocks(backbone, len(class_names))
+    safetensors.torch.save_model(model, output_directory / "checkpoint.safetensors")
+    for source in {path.parents[1] for path in photo_directory.rglob("*") if path.is_file()}:
+        paths = sorted(source.glob("*/*"))
+        batches = np.array_split(paths, len(paths) // 64 + 1)
+        dataset = TokenDataset(
+            torch.cat([compute_activations(backbone, batch) for batch in batches]),
+            torch.tensor([class_names.index(path.parent.name) for path in paths]),
+        )
+        output_path = output_directory / source.relative_to(photo_directory)
+        safetensors.torch.save_file(vars(dataset), output_path)
+
+
+if __name__ == "__main__":
+    convert_photos()
