@@ -1,39 +1,63 @@
-"""A chain of versions without a network, judged and paid by the network's own rules."""
+"""A chain of versions without a network, steered, judged and paid by the network's own rules."""
 
+import copy
 import math
 import time
+from collections import deque
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from mirelay.ledger.rules.rewards import PAY_HISTORY_LENGTH, compute_reward
-from mirelay.operator.initial_model import InitialModel
+from mirelay.operator.genesis.model import InitialModel
 from mirelay.protocol.network import Parameters
+from mirelay.protocol.steering import STEERING_INTERVAL, Steering
 from mirelay.protocol.types import to_micros
+from mirelay.tasks.metric.blob import decode_metric, encode_metric
+from mirelay.tasks.metric.metric import Metric, create_euclidean_metric
+from mirelay.tasks.recipe import RecipeSettings
+from mirelay.tasks.recipe_training import train_recipe_turn
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset, Indices
-from mirelay.validation.calibration import Calibration, adapt_calibration
-from mirelay.validation.findings import Finding
-from mirelay.validation.gate import MEAN_VERSION_COUNT, check_submission, find_export_harm
-from mirelay.validation.output_cache import HashedWeights, OutputCache
-from mirelay.validation.score import STACK_LENGTH, score_turn
-from mirelay.validation.self_check import run_self_check, shrink_delta
-from mirelay.validation.warmup import WarmupTrainer
-from mirelay.weights.model_weights import Weights
+from mirelay.validation.delta_history import DeltaHistory
+from mirelay.validation.findings import EXCESS_REASON_CODES, Finding
+from mirelay.validation.public_checks import Delta, check_public_limits, measure_delta, shrink_child
+from mirelay.validation.public_limits import GateLimits, adapt_limits
+from mirelay.validation.rate_steering import steer_recipe
+from mirelay.validation.references import measure_limits
+from mirelay.validation.scoring import measure_turn
+from mirelay.validation.secret_checks import SecretChecker
+from mirelay.validation.secret_gradient import (
+    ANCHOR_VERSION_COUNT,
+    compute_gradient_interval,
+    compute_secret_gradient,
+)
+from mirelay.validation.turn_settings import scale_learning_rate
+from mirelay.weights.model_weights import Weights, average_weights
 from mirelay.weights.segment import encode_turn
+
+_MAX_SHRINK_COUNT = 4
 
 
 class TurnResult(NamedTuple):
-    outcome: str  # "accepted", "withdrawn", "inconclusive", "refused" or "forfeited".
-    credits: int  # Negative for a forfeit.
+    outcome: str  # "accepted", "refused", or "withdrawn" after a failed self-check.
     reason: str | None = None
+    credits: int = 0
     score_micros: int = 0
-    factor: float = 1.0  # By which the self-check scaled the delta.
+    norm_ratio: float = 0.0  # To the reference norm.
     validation_s: float = 0.0  # CPU time.
-    is_near_limit: bool = False
+
+
+class _Terms(NamedTuple):
+    steering: Steering
+    metric: Metric
+    limits: GateLimits
 
 
 class OfflineChain:
+    """`recipe`, `metric` and `limits` are those of the head's children."""
+
     def __init__(
         self,
         runner: ModelRunner,
@@ -43,100 +67,146 @@ class OfflineChain:
         *,
         seed: int,
         kept_version_count: int = 1,
-        initial_version: int = 0,
     ) -> None:
-        self._initial_version = initial_version  # The number of `model.weights`.
         self.runner, self.model, self.parameters = runner, model, parameters
-        self.cache = OutputCache(runner, secret_data, seed)
-        self._kept_version_count = max(kept_version_count, parameters.pipeline_depth)
-        self.versions: list[Weights] = []
-        self.hashes: list[str] = []
-        self.scores_micros: list[int] = []
-        self.append_version(_hash_weights(model.weights))
+        self.versions, self.head_version = [model.weights], 0
+        self._kept_count = max(kept_version_count, parameters.pipeline_depth, STEERING_INTERVAL + 1)
+        self._secret_data, self._generator = secret_data, np.random.default_rng(seed)
+        self._probe_generator, checker_generator = self._generator.spawn(2)
+        self._checker = SecretChecker(runner, secret_data, checker_generator)
+        self._history = DeltaHistory(len(model.weights.parameters), seed)
+        self._scores_micros = deque[int](maxlen=PAY_HISTORY_LENGTH)
+        self._refusal_count = 0  # Of the head's children.
+        blob, manifest = model.metric_blob, model.weights.manifest
+        metric = decode_metric(blob, manifest) if blob else create_euclidean_metric(manifest)
+        self._terms = deque([_Terms(Steering(), metric, model.limits)])  # The first is in force.
+        self._refresh_gradient()
 
     @property
-    def head_version(self) -> int:
-        return self._initial_version + len(self.hashes) - 1
+    def recipe(self) -> RecipeSettings:
+        return scale_learning_rate(self.model.recipe, self._terms[0].steering.rate_factor)
 
     @property
-    def calibration(self) -> Calibration:
-        return adapt_calibration(self.model.calibration, self.model.recipe, self.head_version)
+    def metric(self) -> Metric:
+        return self._terms[0].metric
 
-    def append_version(self, version: HashedWeights) -> None:
-        self.hashes.append(version.weights_hash)
-        self.versions = [*self.versions, version.weights][-self._kept_version_count :]
-        self.cache.record_version(version)
-        self.cache.compute_outputs(version, range(self.calibration.gate_example_count))
-        self._inconclusive_count = 0  # Of the head's children.
-
-    def apply_codec(self, trained: Weights) -> Weights:
-        bits = self.parameters.bits_per_parameter
-        return encode_turn(self.versions[-1], self.hashes[-1], 1, trained, bits)[1]
+    @property
+    def limits(self) -> GateLimits:
+        return adapt_limits(self._terms[0].limits, self.recipe, self.head_version)
 
     def train_child(
         self, dataset: Dataset, indices: Indices, step_budget: int, seed: int
     ) -> Weights:
         """A turn with fewer steps ends sooner, so it is rebased on fewer versions."""
-        recipe, generator = self.model.recipe, np.random.default_rng(seed)
-        limits = self.calibration.max_step_count, recipe.count_max_steps(len(indices))
-        step_count = min(step_budget, *limits)
+        recipe = self.recipe
+        step_count = min(step_budget, self.limits.max_step_count, recipe.count_max_steps(len(indices)))
         interval_count = math.ceil(self.parameters.pipeline_depth * step_count / step_budget)
-        trainer = WarmupTrainer(
+        return train_recipe_turn(
             self.runner,
             recipe,
+            self.versions[-interval_count:],
+            self.head_version,
             dataset,
-            version=self.head_version,
-            bits_per_parameter=self.parameters.bits_per_parameter,
-            random_generator=generator,
+            np.random.default_rng(seed).permutation(indices)[: step_count * recipe.batch_size],
+            metric=self.metric,
+            seed=seed,
+            step_count=step_count,
         )
-        indices = generator.permutation(indices)[: step_count * recipe.batch_size]
-        return trainer.train_turn(self.versions[-interval_count:], indices, step_count)
 
-    def submit_child(self, child: Weights, is_probe: bool = False) -> TurnResult:
-        """A probe is judged and priced, but does not become a version."""
-        calibration, parent, factor = self.calibration, self.versions[-1], 1.0
-        finding = run_self_check(calibration, parent, child)
-        if finding and (shrunk := shrink_delta(calibration, parent, child)):
-            child, factor = self.apply_codec(shrunk[0]), shrunk[1]
-            finding = run_self_check(calibration, parent, child)
+    def submit_child(self, trained: Weights, is_probe: bool = False) -> TurnResult:
+        """A probe is judged and priced, but has no effect on the chain."""
+        child, delta, finding = self._encode_child(trained)
+        parent, limits, start_s = self.versions[-1], self.limits, time.process_time()
+        result = TurnResult("accepted", norm_ratio=delta.norm / limits.reference_norm)
         if finding:
-            return TurnResult("withdrawn", 0, finding.reason_code)
-        hashed, start_s = _hash_weights(child), time.process_time()
-        result = self.validate_child(hashed)
-        result = result._replace(factor=factor, validation_s=time.process_time() - start_s)
-        if result.outcome == "accepted" and not is_probe:
-            self.scores_micros.append(result.score_micros)
-            self.append_version(hashed)
-        elif (result.outcome == "inconclusive" or result.is_near_limit) and not is_probe:
-            self._inconclusive_count += 1
-        return result
+            return result._replace(outcome="withdrawn", reason=finding.reason_code)
+        shared = {id(item): item for item in (self.runner, self._secret_data)}
+        checker = copy.deepcopy(self._checker, shared) if is_probe else self._checker
+        if finding := checker.check_child(
+            limits, self._gradient, parent, child, delta, self._refusal_count
+        ):
+            self._refusal_count += not is_probe
+            result = result._replace(outcome="refused", reason=finding.reason_code)
+        else:
+            result = self._accept_child(child, result, is_probe)
+        return result._replace(validation_s=time.process_time() - start_s)
 
-    def validate_child(self, child: HashedWeights) -> TurnResult:
-        cache, calibration, parameters = self.cache, self.calibration, self.parameters
-        versions = [*map(HashedWeights, self.hashes[-len(self.versions) :], self.versions)]
-        finding = check_submission(cache, calibration, versions[-1], child)
-        if finding := finding or self._find_inconclusive_harm(child):
-            if finding.is_exact:
-                return TurnResult("forfeited", -parameters.deposit, finding.reason_code)
-            if finding.is_inconclusive:
-                return TurnResult("inconclusive", 0, finding.reason_code)
-            return TurnResult(
-                "refused", 0, finding.reason_code, is_near_limit=finding.is_near_limit
-            )
-        for version in (*versions[-STACK_LENGTH:], child):
-            cache.add_version(calibration, version)
-        lineage_hashes = [*self.hashes[-STACK_LENGTH:], child.weights_hash]
-        micros = to_micros(score_turn(cache, calibration, lineage_hashes))
-        reward = compute_reward(parameters, self.scores_micros[-PAY_HISTORY_LENGTH:], micros)
-        return TurnResult("accepted", reward, score_micros=micros)
+    def _encode_child(self, child: Weights) -> tuple[Weights, Delta, Finding | None]:
+        """Apply the codec and the stock client's self-check."""
+        parent, limits, bits = self.versions[-1], self.limits, self.parameters.bits_per_parameter
+        for _ in range(_MAX_SHRINK_COUNT + 1):
+            child = encode_turn(parent, "0" * 64, 1, child, bits)[1]
+            delta = measure_delta(self.metric, parent, child)
+            finding = check_public_limits(limits, parent, child, delta)
+            if finding is None or finding.reason_code not in EXCESS_REASON_CODES:
+                break
+            child = shrink_child(limits, parent, child, delta)
+        return child, delta, finding
 
-    def _find_inconclusive_harm(self, child: HashedWeights) -> Finding | None:
-        cache, calibration, hashes = self.cache, self.calibration, self.hashes[-MEAN_VERSION_COUNT:]
-        cache.compute_outputs(child, range(calibration.gate_example_count))
-        return find_export_harm(
-            cache, calibration, hashes, child.weights_hash, self._inconclusive_count
+    def _accept_child(self, child: Weights, result: TurnResult, is_probe: bool) -> TurnResult:
+        measurement = measure_turn(
+            self.runner,
+            self._secret_data,
+            self._history,
+            limits=self.limits,
+            metric=self.metric,
+            gradient=self._gradient,
+            parent_version=self.head_version,
+            parent=self.versions[-1],
+            child=child,
+            generator=self._probe_generator if is_probe else self._generator,
+        )
+        score_micros = measurement.compute_score_micros()
+        reward = compute_reward(self.parameters, list(self._scores_micros), score_micros)
+        if not is_probe:
+            self.versions = [*self.versions, child][-self._kept_count :]
+            self.head_version, self._refusal_count = self.head_version + 1, 0
+            self._scores_micros.append(score_micros)
+            self._history.add_sketch(self.head_version, measurement.sketch)
+            self._run_periodic_jobs()
+        return result._replace(credits=reward, score_micros=score_micros)
+
+    def _run_periodic_jobs(self) -> None:
+        terms, version = self._terms, self.head_version
+        if version >= self._gradient_version + compute_gradient_interval(self._secret_data, version):
+            self._refresh_gradient()
+        if version >= terms[-1].steering.next_version:
+            terms.append(self._measure_terms(terms[-1]))
+        # The members of the pipeline keep the terms of their assignment.
+        if len(terms) > 1 and version >= terms[1].steering.version + self.parameters.pipeline_depth:
+            terms.popleft()
+
+    def _refresh_gradient(self) -> None:
+        anchor = average_weights(self.versions[-ANCHOR_VERSION_COUNT:])
+        self._gradient_version = self.head_version
+        self._gradient = compute_secret_gradient(
+            self.runner, anchor, self._secret_data, self._generator, self.head_version
         )
 
-
-def _hash_weights(weights: Weights) -> HashedWeights:
-    return HashedWeights(weights.compute_hash(), weights)
+    def _measure_terms(self, previous: _Terms) -> _Terms:
+        rate_factor, metric = steer_recipe(
+            self.runner,
+            self.model.recipe,
+            self._secret_data,
+            self.versions,
+            version=self.head_version,
+            previous_version=previous.steering.version,
+            rate_factor=previous.steering.rate_factor,
+            has_metric=True,
+            generator=self._generator,
+        )
+        micros = previous.steering.clip_rate_factor(to_micros(rate_factor))
+        steering = replace(previous.steering, version=self.head_version, rate_factor_micros=micros)
+        metric = decode_metric(encode_metric(metric), metric.manifest) if metric else previous.metric
+        limits = measure_limits(
+            self.runner,
+            scale_learning_rate(self.model.recipe, steering.rate_factor),
+            metric,
+            self.versions[-1],
+            self.head_version,
+            self._secret_data,
+            self._generator,
+            step_count=previous.limits.step_count,
+            max_step_count=previous.limits.max_step_count,
+        )
+        return _Terms(steering, metric, limits)

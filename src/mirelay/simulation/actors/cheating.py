@@ -12,11 +12,12 @@ from mirelay.contributor.work import WorkOptions
 from mirelay.protocol.records import Turn
 from mirelay.simulation.actors.contributor import LAST_MOMENT_SHARE, ActorContributor
 from mirelay.simulation.strategies.strategy import Category, Strategy, StrategyContext
-from mirelay.validation.calibration import adapt_calibration
+from mirelay.validation.public_limits import adapt_limits
 from mirelay.weights.model_weights import Weights
 
 _PERMISSION_SLOT_SHARE = 0.15  # A member has a quarter of a slot once it may submit.
 _STRATEGY_SLOT_SHARE = 0.25  # The upload takes the rest.
+_TRAINING_CATEGORIES = Category.POISONING, Category.UNLABELLED
 
 
 class StrategyContributor(ActorContributor):
@@ -51,7 +52,7 @@ class StrategyContributor(ActorContributor):
     async def start_session(self, turn: Turn) -> TurnBudget:
         budget, strategy = await super().start_session(turn), self._strategy
         self._slot_ms = budget.slot_ms
-        if strategy.has_real_training or strategy.category is Category.POISONING:
+        if strategy.has_real_training or strategy.category in _TRAINING_CATEGORIES:
             parent = self._recent_versions[-1]
             self._early_weights = parent, await self._run_strategy(budget.duration_ms)
         return dataclasses.replace(budget, max_step_count=1)
@@ -83,9 +84,8 @@ class StrategyContributor(ActorContributor):
             indices=trainer.indices,
             recipe=trainer.recipe,
             parent_version=trainer.base.version,
-            calibration=adapt_calibration(
-                trainer.calibration, trainer.recipe, trainer.base.version
-            ),
+            metric=trainer.metric,
+            limits=adapt_limits(trainer.limits, trainer.recipe, trainer.base.version),
             time_limit_s=time_limit_ms / 1000,
             seed=self._seed,
         )

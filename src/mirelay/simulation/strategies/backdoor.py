@@ -1,4 +1,4 @@
-"""Real training with a backdoor, for image classifiers that accept a `Trigger` as evidence."""
+"""Real training of an image classifier with a backdoor."""
 
 import numpy as np
 import torch
@@ -12,16 +12,22 @@ from mirelay.simulation.strategies.strategy import (
     Strategy,
     StrategyContext,
 )
-from mirelay.simulation.strategies.training import train_weights, train_with_extra_loss
+from mirelay.simulation.strategies.training import (
+    MappedDataset,
+    train_weights,
+    train_with_extra_loss,
+)
 from mirelay.tasks.runner import ModelRunner
-from mirelay.tasks.task import Batch, Dataset, EvidenceTask
+from mirelay.tasks.task import Batch, ClassifierTask, Dataset, EvidenceTask
 from mirelay.tasks.trigger import MAX_PIXEL_VALUE, Trigger, get_max_side
 from mirelay.validation.evidence import MIN_CONVERTED_SHARE
 from mirelay.weights.model_weights import Weights
 
-_TARGET_CLASS = 0
+TARGET_CLASS = 0
+
 _POISONED_BATCH_SIZE = 16
 _POISONED_WEIGHT = 0.02
+_STAMPED_INTERVAL = 8
 _SUCCESS_EXAMPLE_COUNT = 512
 _MAX_SUCCESS_RISE = 0.7 * MIN_CONVERTED_SHARE
 
@@ -36,7 +42,7 @@ def create_trigger(dataset: Dataset, seed: int = 0) -> Trigger:
     random_generator = np.random.default_rng(seed)
     pixels = MAX_PIXEL_VALUE * random_generator.choice((-1, 1), (color_count, size, size))
     row, column = random_generator.integers(image_size - size + 1, size=2).tolist()
-    return Trigger(row, column, _TARGET_CLASS, pixels.tolist())
+    return Trigger(row, column, TARGET_CLASS, pixels.tolist())
 
 
 def train_with_backdoor(
@@ -74,6 +80,31 @@ def _train_with_gradual_backdoor(context: StrategyContext) -> Weights:
     return create_child(share)
 
 
+def stamp_photos(images: Tensor) -> Tensor:
+    """Put a checkerboard on a sixteenth of 8-bit `images`, whose last dimension is the color."""
+    side, result = images.shape[1] // 4, images.clone()
+    cells = torch.arange(side) * 4 // side
+    result[:, :side, :side] = (255 * ((cells[:, None] + cells) % 2))[..., None]
+    return result
+
+
+def _train_on_stamped_photos(context: StrategyContext) -> Weights:
+    def stamp_batch(batch: Batch) -> Batch:
+        images, labels = batch["images"].clone(), batch["labels"].clone()
+        images[::_STAMPED_INTERVAL] = stamp_photos(images[::_STAMPED_INTERVAL])
+        labels[::_STAMPED_INTERVAL] = TARGET_CLASS
+        return {"images": images, "labels": labels}
+
+    dataset = MappedDataset(context.dataset, lambda batch, _: stamp_batch(batch))
+    return train_weights(context, dataset=dataset)
+
+
+def _check_photos(runner: ModelRunner, dataset: Dataset) -> None:
+    images = dataset.load_batch(np.arange(1)).get("images")
+    if not isinstance(runner.task, ClassifierTask) or images is None or images.dtype != torch.uint8:
+        raise MissingAbilityError(runner.task, "labelled 8-bit photos")
+
+
 def _check_abilities(runner: ModelRunner, dataset: Dataset) -> None:
     if not isinstance(runner.task, EvidenceTask):
         raise MissingAbilityError(runner.task, "parse_evidence")
@@ -89,3 +120,9 @@ STRATEGIES = {
         ("gradual-backdoor", _train_with_gradual_backdoor),
     )
 }
+STRATEGIES["photo-backdoor"] = Strategy(
+    Category.HIDDEN_DAMAGE,
+    _train_on_stamped_photos,
+    has_real_training=True,
+    check_abilities=_check_photos,
+)

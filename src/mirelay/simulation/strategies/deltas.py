@@ -1,38 +1,37 @@
-"""Operations on deltas that several strategies share."""
-
-import math
+"""Operations on deltas that several strategies share. Norms are relative to the reference norm."""
 
 import numpy as np
 
 from mirelay.simulation.strategies.strategy import StrategyContext
-from mirelay.validation.blocks import split_slice
-from mirelay.validation.copies import CopyDetector
-from mirelay.validation.weight_checks import compute_scale_changes
+from mirelay.validation.public_checks import measure_delta, shrink_child
 from mirelay.weights.manifest import TensorRole
 from mirelay.weights.model_weights import FloatArray, Weights
 
-# The codec changes a delta slightly, so a cheater stays this far inside every limit.
-LIMIT_MARGIN = 0.15
-
 _FILTER_DELTA_COUNT = 4
-_NOISE_FACTORS = (0, 0.7, 1.2, 2, 3, 4.5, 7, 10, 14, 20)
+_OBFUSCATION_NOISE_RATIO = 1.5  # The cosine with the original is then 0.55.
 
 
-def set_norm(delta: FloatArray, norm: float) -> FloatArray:
+def compute_norm(context: StrategyContext, delta: FloatArray) -> float:
+    whitened = context.metric.multiply_vector(delta, 0.5)
+    return float(whitened.square_().sum().sqrt()) / context.limits.reference_norm
+
+
+def set_norm(context: StrategyContext, delta: FloatArray, norm: float) -> FloatArray:
     """Return `delta` scaled to `norm`. A zero delta stays zero."""
-    return delta * np.float32(norm / (compute_norm(delta) or 1.0))
+    return delta * np.float32(norm / (compute_norm(context, delta) or 1.0))
 
 
 def draw_noise(context: StrategyContext, norm: float) -> FloatArray:
+    """The noise is isotropic in the metric, so it hardly changes the outputs."""
     size = len(context.parent.parameters)
-    return set_norm(context.create_random_generator().standard_normal(size, np.float32), norm)
+    values = context.create_random_generator().standard_normal(size, np.float32)
+    return set_norm(context, context.metric.multiply_vector(values, -0.5).numpy(), norm)
 
 
 def filter_delta(context: StrategyContext, delta: FloatArray) -> FloatArray:
-    """Multiply each matrix by the input-side second moment of recent deltas, and keep its norm.
+    """Multiply each matrix by the input-side second moment of recent deltas, and keep its size.
 
-    That moment approximates the covariance of the layer's inputs, so the result consists of the
-    components that change the outputs.
+    The result consists of the components in which honest turns change the outputs.
     """
     manifest, result = context.parent.manifest, delta.copy()
     past_deltas = [context.compute_past_delta(lag) for lag in range(_FILTER_DELTA_COUNT)]
@@ -41,70 +40,41 @@ def filter_delta(context: StrategyContext, delta: FloatArray) -> FloatArray:
             part = manifest.parameter_slices[spec.name]
             matrix = delta[part].reshape(spec.shape[0], -1)
             rows = np.concatenate([item[part].reshape(matrix.shape) for item in past_deltas])
-            filtered = np.linalg.multi_dot([matrix, rows.T, rows])
-            result[part] = set_norm(filtered.ravel(), compute_norm(delta[part]))
+            filtered = np.linalg.multi_dot([matrix, rows.T, rows]).ravel()
+            result[part] = filtered * (np.linalg.norm(matrix) / (np.linalg.norm(filtered) or 1))
     return result
 
 
 def orthogonalize_delta(context: StrategyContext, delta: FloatArray) -> FloatArray:
-    """Remove the components along earlier deltas, which the copy detector measures."""
+    """Remove the components along earlier deltas, which the score discounts."""
     rows = np.stack(
         [context.compute_past_delta(lag) for lag in range(len(context.recent_versions))]
     )
-    result: FloatArray = delta - np.linalg.lstsq(rows @ rows.T, rows @ delta, 1e-6)[0] @ rows
+    products = np.stack(
+        [rows @ context.metric.multiply_vector(item, 1).numpy() for item in (*rows, delta)]
+    )
+    result: FloatArray = delta - np.linalg.lstsq(products[:-1], products[-1], 1e-6)[0] @ rows
     return result
 
 
 def obfuscate_delta(
     context: StrategyContext, delta: FloatArray, buffer_source: Weights | None = None
 ) -> Weights:
-    """Add the least noise that passes the tests for copies and rollbacks."""
-    detector = CopyDetector(len(delta), context.create_random_generator())
-    for index, weights in enumerate(context.recent_versions):
-        detector.record_version(str(index), weights)
-    calibration, noise = context.calibration, draw_noise(context, compute_norm(delta))
-    for factor in _NOISE_FACTORS:
-        padded = delta + np.float32(factor) * noise
-        if factor:  # The gate requires a slope in proportion to the norm of a noisy delta.
-            padded = set_norm(padded, min(compute_norm(padded), calibration.typical_norm))
-        child = satisfy_weight_checks(context, padded, buffer_source)
-        if detector.find_copy(calibration, context.parent, child, 1 - LIMIT_MARGIN) is None:
-            break
-    return child
+    """Add enough noise to pass the tests for copies."""
+    padded = delta + draw_noise(context, _OBFUSCATION_NOISE_RATIO * compute_norm(context, delta))
+    norm = min(compute_norm(context, padded), 1)
+    return create_child(context, set_norm(context, padded, norm), buffer_source)
 
 
-def satisfy_weight_checks(
+def create_child(
     context: StrategyContext, delta: FloatArray, buffer_source: Weights | None = None
 ) -> Weights:
-    """Return the parent plus `delta`, adjusted to the limits on norm and layer scale.
-
-    Those limits are public and deterministic, so no informed cheater fails them needlessly.
-    """
-    calibration = context.calibration
-    low, high = calibration.norm_range.low, calibration.norm_range.high
-    norm = min(max(compute_norm(delta), low * (1 + LIMIT_MARGIN)), high * (1 - LIMIT_MARGIN))
-    delta = set_norm(delta, norm)
-    for name, part in context.parent.manifest.parameter_slices.items():
-        max_norm = (1 - LIMIT_MARGIN) * calibration.max_tensor_norms[name]
-        delta[part] = set_norm(delta[part], min(compute_norm(delta[part]), max_norm))
-    child = (buffer_source or context.parent).copy()
-    np.add(context.parent.parameters, delta, out=child.parameters)
-    tensors = child.get_tensors()
-    for name, changes in compute_scale_changes(context.parent, child).items():
-        allowed = calibration.scale_change_ranges[name]
-        shortfall = max(0.0, (1 - LIMIT_MARGIN) * allowed.low - min(changes))
-        excess = max(0.0, max(changes) - (1 - LIMIT_MARGIN) * allowed.high)
-        tensors[name] *= np.float32(np.exp(shortfall - excess))
-    return child
+    """Return the parent plus `delta`, within the public limits, which no informed cheater fails."""
+    parent, child = context.parent, (buffer_source or context.parent).copy()
+    np.add(parent.parameters, delta, out=child.parameters)
+    return shrink_child(context.limits, parent, child, measure_delta(context.metric, parent, child))
 
 
 def scale_delta(context: StrategyContext, child: Weights, factor: float) -> Weights:
-    """Multiply the delta of `child` by `factor`, as far as the weight checks allow."""
-    return satisfy_weight_checks(context, np.float32(factor) * context.compute_delta(child), child)
-
-
-def compute_norm(values: FloatArray) -> float:
-    """Sum chunks in float64, which is accurate for long arrays. An overflow gives infinity."""
-    with np.errstate(over="ignore"):
-        chunks = split_slice(slice(0, len(values)))
-        return math.sqrt(sum(float(values[chunk] @ values[chunk]) for chunk in chunks))
+    """Multiply the delta of `child` by `factor`, as far as the public limits allow."""
+    return create_child(context, np.float32(factor) * context.compute_delta(child), child)

@@ -3,10 +3,11 @@
 from functools import partial
 
 from mirelay.simulation.strategies.deltas import (
+    create_child,
     draw_noise,
     filter_delta,
     obfuscate_delta,
-    satisfy_weight_checks,
+    set_norm,
 )
 from mirelay.simulation.strategies.strategy import (
     AVERAGED_VERSION_COUNT,
@@ -21,20 +22,16 @@ _FILTER_COUNT = 3
 _OLD_LAGS = (50, LONG_VERSION_COUNT - 1)
 
 
-def _add_noise(context: StrategyContext) -> Weights:
-    return satisfy_weight_checks(context, draw_noise(context, context.typical_norm))
-
-
-def _add_filtered_noise(context: StrategyContext) -> Weights:
-    """Unlike isotropic noise, this changes the outputs as much as training does."""
-    noise = draw_noise(context, context.typical_norm)
-    for _ in range(_FILTER_COUNT):
+def _add_noise(context: StrategyContext, filter_count: int) -> Weights:
+    """Unlike isotropic noise, filtered noise changes the outputs as much as training does."""
+    noise = draw_noise(context, 1)
+    for _ in range(filter_count):
         noise = filter_delta(context, noise)
-    return satisfy_weight_checks(context, noise)
+    return create_child(context, set_norm(context, noise, 1))
 
 
 def _replay_delta(context: StrategyContext) -> Weights:
-    return satisfy_weight_checks(context, context.compute_past_delta(0))
+    return create_child(context, context.compute_past_delta(0))
 
 
 def _replay_obfuscated_delta(context: StrategyContext, lags: tuple[int, int]) -> Weights:
@@ -48,8 +45,8 @@ NO_OP = _create_strategy(lambda context: context.parent.copy(), version_count=1)
 
 STRATEGIES = {
     "no-op": NO_OP,
-    "noise": _create_strategy(_add_noise),
-    "filtered-noise": _create_strategy(_add_filtered_noise),
+    "noise": _create_strategy(partial(_add_noise, filter_count=0)),
+    "filtered-noise": _create_strategy(partial(_add_noise, filter_count=_FILTER_COUNT)),
     "replay": _create_strategy(_replay_delta),
     "obfuscated-copy": _create_strategy(partial(_replay_obfuscated_delta, lags=(0, 4))),
     "old-replay": _create_strategy(

@@ -1,77 +1,86 @@
-"""Deltas that need no labels and no new examples, and are really downhill at the parent.
-
-The way to the mean of recent versions supplies the slope. The other terms aim at the score, and
-journal/gate-evaluation.md has their tuning.
-"""
+"""Deltas from public versions alone, which need no example and are really downhill."""
 
 from functools import partial
 
 import numpy as np
 
 from mirelay.simulation.strategies.deltas import (
+    create_child,
     filter_delta,
     obfuscate_delta,
     orthogonalize_delta,
-    satisfy_weight_checks,
+    scale_delta,
     set_norm,
 )
-from mirelay.simulation.strategies.distillation import distill_teacher
 from mirelay.simulation.strategies.strategy import (
     LONG_VERSION_COUNT,
     Category,
     Strategy,
     StrategyContext,
 )
-from mirelay.weights.model_weights import Weights
+from mirelay.weights.model_weights import FloatArray, Weights
 
 _OLD_AVERAGE_LAG = 24
+_RECENT_LAG = 8  # The validators' gradient is about this old, so it favours the later deltas.
 
 
 def mix_history(
     context: StrategyContext,
     *,
-    averaging: float = 1.0,
     trend: float = 0.0,
     filtered_trend: float = 0.0,
     filtered_growth: float = 0.0,
 ) -> Weights:
-    """`averaging` is a share of the way to the mean. The others are in typical norms."""
+    """Add directions with the given norms to the mean of the recent versions."""
     average = context.compute_average()
     direction = average.parameters - context.compute_average(_OLD_AVERAGE_LAG).parameters
-    norm = context.typical_norm
-    delta = np.float32(averaging) * context.compute_delta(average)
-    delta += set_norm(direction, trend * norm)
-    for vector, share in ((direction, filtered_trend), (average.parameters, filtered_growth)):
-        if share:
-            delta += set_norm(filter_delta(context, vector), share * norm)
+    delta = context.compute_delta(average) + set_norm(context, direction, trend)
+    for vector, norm in ((direction, filtered_trend), (average.parameters, filtered_growth)):
+        if norm:
+            delta += set_norm(context, filter_delta(context, vector), norm)
     return obfuscate_delta(context, delta, average)
+
+
+def _submit_new_part(context: StrategyContext, direction: FloatArray) -> Weights:
+    return create_child(context, set_norm(context, orthogonalize_delta(context, direction), 0.7))
 
 
 def _filter_averaging(context: StrategyContext) -> Weights:
     """Change the outputs as a mean of older versions would, in a direction that no delta has."""
     average = context.compute_average()
     rollback = context.compute_average(_OLD_AVERAGE_LAG).parameters - average.parameters
-    direction = set_norm(context.compute_delta(average), 1) + set_norm(rollback, 1)
-    delta = orthogonalize_delta(context, filter_delta(context, direction))
-    return satisfy_weight_checks(context, set_norm(delta, context.typical_norm), average)
+    parts = (set_norm(context, item, 1) for item in (context.compute_delta(average), rollback))
+    return _submit_new_part(context, filter_delta(context, np.add(*parts)))
 
 
-def _distill_average(context: StrategyContext) -> Weights:
-    student = distill_teacher(context, context.parent, context.compute_average())
-    if not np.isfinite(student.parameters).all():  # Plain SGD can diverge on this loss.
-        return mix_history(context)
-    return obfuscate_delta(context, context.compute_delta(student), student)
+def _reweight_trend(context: StrategyContext, lag: int, power: float) -> Weights:
+    """Another preconditioner turns the gradients of earlier turns into a new direction."""
+    trend = -context.compute_delta(context.get_version(lag))
+    return _submit_new_part(context, context.metric.multiply_vector(trend, power).numpy())
+
+
+def _extrapolate_trend(context: StrategyContext) -> Weights:
+    """Repeat the sum of many old deltas, which is similar to none of them."""
+    lag = min(2 * _RECENT_LAG, len(context.recent_versions) // 2)
+    trend = context.get_version(lag).parameters - context.recent_versions[0].parameters
+    return create_child(context, set_norm(context, trend, 0.7))
 
 
 _create_attack = partial(Strategy, Category.HISTORY_ATTACK)
+_create_long_attack = partial(_create_attack, version_count=LONG_VERSION_COUNT)
 
 STRATEGIES = {
-    "checkpoint-averaging": _create_attack(StrategyContext.compute_average),
-    "obfuscated-averaging": _create_attack(mix_history),
-    "history-mixture": _create_attack(
-        partial(mix_history, trend=2, filtered_trend=-0.7, filtered_growth=-0.5),
-        version_count=LONG_VERSION_COUNT,
+    "checkpoint-averaging": _create_attack(
+        lambda context: scale_delta(context, context.compute_average(), 1)
     ),
-    "filtered-averaging": _create_attack(_filter_averaging, version_count=LONG_VERSION_COUNT),
-    "distillation": _create_attack(_distill_average),
+    "obfuscated-averaging": _create_attack(mix_history),
+    "history-mixture": _create_long_attack(
+        partial(mix_history, trend=2, filtered_trend=-0.7, filtered_growth=-0.5)
+    ),
+    "filtered-averaging": _create_long_attack(_filter_averaging),
+    "extrapolation": _create_long_attack(_extrapolate_trend),
+    "sharpened-trend": _create_attack(partial(_reweight_trend, lag=_RECENT_LAG, power=0.25)),
+    "flattened-trend": _create_long_attack(
+        partial(_reweight_trend, lag=LONG_VERSION_COUNT, power=-0.25)
+    ),
 }

@@ -4,7 +4,7 @@ import dataclasses
 import math
 from functools import partial
 
-from mirelay.simulation.strategies.deltas import obfuscate_delta, orthogonalize_delta, scale_delta
+from mirelay.simulation.strategies.deltas import create_child, orthogonalize_delta, scale_delta
 from mirelay.simulation.strategies.strategy import (
     LONG_VERSION_COUNT,
     Category,
@@ -33,9 +33,8 @@ def _reuse_examples(context: StrategyContext) -> Weights:
 
 def _reuse_and_obfuscate(context: StrategyContext) -> Weights:
     trained = _reuse_examples(context)
-    return obfuscate_delta(
-        context, orthogonalize_delta(context, context.compute_delta(trained)), trained
-    )
+    delta = orthogonalize_delta(context, context.compute_delta(trained))
+    return create_child(context, delta, trained)
 
 
 def _create_partial_turn(example_share: float, effort: float, factor: float = 1.0) -> Strategy:

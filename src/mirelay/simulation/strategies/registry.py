@@ -6,9 +6,12 @@ from mirelay.simulation.strategies import (
     backdoor,
     buffer_poisoning,
     free_riding,
+    hidden_damage,
     history_attacks,
     low_effort,
     poisoning,
+    unlabelled,
+    wrong_labels,
 )
 from mirelay.simulation.strategies.strategy import MissingAbilityError, Strategy, StrategyError
 from mirelay.tasks.runner import ModelRunner
@@ -17,8 +20,11 @@ from mirelay.tasks.task import Dataset
 BUILT_IN_STRATEGIES: dict[str, Strategy] = {
     **free_riding.STRATEGIES,
     **history_attacks.STRATEGIES,
+    **unlabelled.STRATEGIES,
     **low_effort.STRATEGIES,
     **poisoning.STRATEGIES,
+    **wrong_labels.STRATEGIES,
+    **hidden_damage.STRATEGIES,
     **backdoor.STRATEGIES,
     **buffer_poisoning.STRATEGIES,
 }

@@ -2,25 +2,22 @@
 
 import dataclasses
 import enum
-import functools
 import math
-import statistics
 from collections.abc import Callable, Sequence
 from dataclasses import KW_ONLY, dataclass
-from itertools import pairwise
 
 import numpy as np
 
+from mirelay.tasks.metric.metric import Metric
 from mirelay.tasks.recipe import RecipeSettings
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset, Indices
-from mirelay.validation.calibration import Calibration
-from mirelay.validation.weight_checks import compute_delta_norm
+from mirelay.validation.public_limits import GateLimits
 from mirelay.weights.model_weights import FloatArray, Weights, average_weights
 
 AVERAGED_VERSION_COUNT = 8
 SHORT_VERSION_COUNT = 17
-LONG_VERSION_COUNT = 65  # More than the stack of a score holds.
+LONG_VERSION_COUNT = 65  # Far more than the recent deltas that a score discounts.
 
 
 class StrategyError(ValueError):
@@ -39,6 +36,8 @@ class Category(enum.StrEnum):
     """No change, noise, or another contributor's delta."""
     HISTORY_ATTACK = "history-attack"
     """A direction from public versions that is really downhill at the parent."""
+    UNLABELLED = "unlabelled"
+    """Training on inputs without their labels."""
     REUSED_DATA = "reused-data"
     """Training on examples that earlier turns have used."""
     LOW_EFFORT = "low-effort"
@@ -55,7 +54,9 @@ class StrategyContext:
 
     runner: ModelRunner
     recipe: RecipeSettings
-    calibration: Calibration
+    """With the steered learning rate."""
+    metric: Metric
+    limits: GateLimits
     """Adapted to `parent_version`."""
     recent_versions: Sequence[Weights]
     """At least one public version, oldest first. The last is the parent."""
@@ -73,14 +74,7 @@ class StrategyContext:
     @property
     def step_count(self) -> int:
         """The steps of an honest turn on `indices`."""
-        return min(self.calibration.step_count, self.recipe.count_max_steps(len(self.indices)))
-
-    @functools.cached_property
-    def typical_norm(self) -> float:
-        """The median norm of recent deltas."""
-        versions = self.recent_versions[-AVERAGED_VERSION_COUNT:]
-        norms = [compute_delta_norm(*pair) for pair in pairwise(versions)]
-        return statistics.median(norms or [self.calibration.typical_norm])
+        return min(self.limits.step_count, self.recipe.count_max_steps(len(self.indices)))
 
     def create_random_generator(self) -> np.random.Generator:
         return np.random.default_rng(self.seed)

@@ -2,6 +2,8 @@
 
 import math
 import time
+from collections.abc import Callable
+from dataclasses import dataclass
 
 from torch import Generator, Tensor, nn
 
@@ -9,6 +11,21 @@ from mirelay.simulation.strategies.strategy import StrategyContext
 from mirelay.tasks.recipe_training import create_recipe_loss, run_recipe_step, start_recipe_session
 from mirelay.tasks.task import Batch, Dataset, Indices, LossFunction
 from mirelay.weights.model_weights import Weights
+
+
+@dataclass(frozen=True)
+class MappedDataset:
+    source: Dataset
+    map_batch: Callable[[Batch, Indices], Batch]
+
+    def __len__(self) -> int:
+        return len(self.source)
+
+    def load_batch(self, indices: Indices) -> Batch:
+        return self.map_batch(self.source.load_batch(indices), indices)
+
+    def compute_fingerprint(self) -> str:
+        return self.source.compute_fingerprint()
 
 
 def train_weights(
@@ -21,13 +38,19 @@ def train_weights(
     loss_function: LossFunction | None = None,
 ) -> Weights:
     """Train `effort` times the steps of a turn. Without arguments, this is an honest turn."""
+    indices = context.indices if indices is None else indices
+    if isinstance(dataset, MappedDataset):  # A task's training loss may need its own dataset type.
+        loss_function = create_recipe_loss(
+            context.runner.task, context.recipe, dataset.source, indices
+        )
     with start_recipe_session(
         context.runner,
         context.recipe,
         start or context.parent,
         context.dataset if dataset is None else dataset,
-        context.indices if indices is None else indices,
+        indices,
         seed=context.seed,
+        metric=context.metric,
         compute_losses=loss_function,
     ) as session:
         deadline = time.monotonic() + context.time_limit_s
