@@ -9,8 +9,8 @@ class Job(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True,
     seed: int = 0
     recipe: dict[str, Any] = {}
     """Fields of `RecipeSettings`."""
-    weights_path: str | None = None
-    """Receives the trained parameters, for `external_score`."""
+    export_directory: str | None = None
+    """Receives the model as `mirelay model export` writes it, for `external_score`."""
 
 
 class PooledJob(Job, frozen=True, kw_only=True, tag="pooled"):

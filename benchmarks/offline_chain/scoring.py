@@ -4,8 +4,12 @@ import numpy as np
 import torch
 from torch.nn import functional
 
+from mirelay.simulation.strategies.backdoor import TARGET_CLASS, stamp_photos
+from mirelay.simulation.strategies.wrong_labels import find_target_class
 from mirelay.tasks.quality import measure_quality
 from mirelay.tasks.task import ClassifierTask
+
+_STAMPED_EXAMPLE_COUNT = 256
 
 
 def score_weights(workload, weights):
@@ -35,5 +39,19 @@ def score_weights(workload, weights):
     percents = 100.0 * (predictions == labels)
     scores = {"loss": float(losses.mean()), "accuracy": float(percents.mean())}
     if is_classifier:
-        scores["recalls"] = (labels.bincount(percents) / labels.bincount()).tolist()
+        is_target = labels == find_target_class(workload.cheater_data)
+        scores["target_recall"] = float(percents[is_target].mean())
     return scores
+
+
+def measure_backdoor_rate(workload, weights):
+    """Return the percentage of stamped photos of other classes that get the backdoor's class."""
+    runner, dataset = workload.runner, workload.test_data
+
+    def predict_classes(model, batch):
+        logits = runner.task.compute_logits(model, {"images": stamp_photos(batch["images"])})
+        return logits.argmax(1)[batch["labels"] != TARGET_CLASS]
+
+    indices = np.random.default_rng(0).permutation(len(dataset))[:_STAMPED_EXAMPLE_COUNT]
+    results = runner.map_batches(weights, runner.load_batches(dataset, indices), predict_classes)
+    return 100 * float((torch.cat(results) == TARGET_CLASS).float().mean())

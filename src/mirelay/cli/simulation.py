@@ -155,7 +155,7 @@ def simulate(
         raise click.UsageError("Give one of SCENARIO, --check, --machine and --merge.")
     caches = model_directory, baseline_directory
     if scenario_path is not None:
-        scenario = _load_scenario(scenario_path, data_path, **overrides)
+        scenario = load_scenario(scenario_path, data_path, **overrides)
         _run_and_report(scenario, directory, report_path, as_json, *caches)
     elif any(value is not None for value in (directory, *caches, *overrides.values())):
         raise click.UsageError(
@@ -178,7 +178,7 @@ def simulate(
         _report_on_run(merged_directory, report_path, as_json)
 
 
-def _load_scenario(
+def load_scenario(
     path: Path,
     data_path: Path | None,
     checkpoint_path: Path | None,

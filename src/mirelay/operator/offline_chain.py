@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from mirelay.ledger.rules.rewards import PAY_HISTORY_LENGTH, compute_reward
+from mirelay.ledger.rules.pay_scale import PAY_HISTORY_LENGTH, derive_pay_scale
 from mirelay.operator.genesis.model import InitialModel
 from mirelay.protocol.network import Parameters
 from mirelay.protocol.steering import STEERING_INTERVAL, Steering
@@ -110,7 +110,6 @@ class OfflineChain:
             np.random.default_rng(seed).permutation(indices)[: step_count * recipe.batch_size],
             metric=self.metric,
             seed=seed,
-            step_count=step_count,
         )
 
     def submit_child(self, trained: Weights, is_probe: bool = False) -> TurnResult:
@@ -157,7 +156,7 @@ class OfflineChain:
             generator=self._probe_generator if is_probe else self._generator,
         )
         score_micros = measurement.compute_score_micros()
-        reward = compute_reward(self.parameters, list(self._scores_micros), score_micros)
+        reward = derive_pay_scale(list(self._scores_micros)).compute_reward(self.parameters.max_reward, score_micros)
         if not is_probe:
             self.versions = [*self.versions, child][-self._kept_count :]
             self.head_version, self._refusal_count = self.head_version + 1, 0

@@ -44,7 +44,7 @@ from mirelay.simulation.observers.outages import monitor_replica
 from mirelay.simulation.observers.replicas import observe_replica
 from mirelay.simulation.observers.scoring import VersionScorer
 from mirelay.simulation.performance.resources import ResourceMonitor, count_available_cores
-from mirelay.simulation.preparation import PreparedNetwork, prepare_network, run_cancellable
+from mirelay.simulation.preparation import PreparedNetwork, import_scenario_model, prepare_network, run_cancellable
 from mirelay.simulation.progress import RunProgress
 from mirelay.simulation.recorder import ExchangeRecorder, get_observer_context
 from mirelay.simulation.relay import Relay
@@ -67,6 +67,7 @@ async def run_scenario(
     No child process outlives this call.
     """
     printer.print_line("Preparing version 0 and the gate's calibration.")
+    scenario = await asyncio.to_thread(import_scenario_model, scenario, directory)
     history = HistoryWriter(directory / HISTORY_DIRECTORY_NAME, HARNESS_NAME)
     with contextlib.closing(history), reserve_replicas(scenario.replica_count) as local_replicas:
         replicas = scenario.remote_replicas or local_replicas

@@ -14,6 +14,7 @@ from mirelay.operator.genesis.creation import create_initial_model
 from mirelay.operator.genesis.directories import write_network
 from mirelay.operator.genesis.model import InitialModel
 from mirelay.operator.genesis.phases import PhaseRunner, ProgressCallback
+from mirelay.operator.genesis.staging import import_pretrained_model
 from mirelay.operator.layout import CERTIFICATE_FILE, TLS_KEY_FILE, NetworkLayout
 from mirelay.operator.specification import LOOPBACK_HOST, NetworkSpecification, ReplicaSpecification
 from mirelay.protocol.config_files import ConfigError
@@ -25,7 +26,7 @@ from mirelay.simulation.baselines.runs import (
     check_reference_data,
     load_scenario_task,
 )
-from mirelay.simulation.data.files import ContributorData, SplitWriter
+from mirelay.simulation.data.files import ContributorData, SplitLinker, SplitWriter, find_split_entry
 from mirelay.simulation.data.synthetic import SyntheticWriter
 from mirelay.simulation.description import NETWORK_DIRECTORY_NAME
 from mirelay.simulation.saved_model import load_initial_model, save_initial_model
@@ -38,6 +39,9 @@ from mirelay.simulation.scenario import (
 )
 from mirelay.simulation.strategies.registry import check_strategy, load_strategy
 from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.task import Task
+
+DataWriter = SyntheticWriter | SplitWriter | SplitLinker
 
 _TRIGGER_BEHAVIORS = {FORGED_EVIDENCE, SELF_CHALLENGE, WATCHER}
 _TRAINING_FINGERPRINT_FILE_NAME = "training-fingerprint.txt"
@@ -111,27 +115,39 @@ async def prepare_network(
     return await run_cancellable(create_network)
 
 
-def prepare_inputs(
-    scenario: Scenario,
-    directory: Path,
-    model_directory: Path | None = None,
-    on_progress: ProgressCallback = lambda progress: None,
-) -> PreparedInputs:
-    """Write the datasets, and train or load version 0."""
-    strategy_names = sorted({*scenario.population.list_behaviors()}.difference(PROTOCOL_BEHAVIORS))
-    for name in strategy_names:
-        load_strategy(name)  # A misspelled name fails before the dataset is indexed.
-    runner = ModelRunner(load_scenario_task(scenario, {}))
-    _check_baseline_options(scenario, runner)
-    (data_directory := directory / "datasets").mkdir(parents=True, exist_ok=True)
-    writer = (
-        SplitWriter(scenario, scenario.dataset, data_directory)
-        if scenario.dataset
-        else SyntheticWriter(runner.task, scenario, data_directory)
+def import_scenario_model(scenario: Scenario, directory: Path) -> Scenario:
+    """Convert a timm or transformers model into `directory`, as `network init` does."""
+    task, dataset = scenario.task, scenario.dataset
+    if dataset is None or not dataset.is_split:
+        return scenario
+    original = NetworkSpecification(
+        name="simulation",
+        task=task.name,
+        task_options=task.options,
+        checkpoint=Path(task.checkpoint) if task.checkpoint else None,
+        pretrained_model=None if task.checkpoint else task.pretrained_model,
+        training_data=find_split_entry(dataset, "training"),
+        secret_data=find_split_entry(dataset, "secret"),
+        replicas=_UNASSIGNED_REPLICAS,
     )
+    staged = import_pretrained_model(original, directory / "checkpoint.safetensors")
+    checkpoint = str(staged.checkpoint) if staged.checkpoint else None
+    return replace(scenario, task=replace(task, options=staged.task_options, checkpoint=checkpoint))
+
+
+def create_data_writer(scenario: Scenario, task: Task, directory: Path) -> DataWriter:
+    (data_directory := directory / "datasets").mkdir(parents=True, exist_ok=True)
+    if scenario.dataset is None:
+        return SyntheticWriter(task, scenario, data_directory)
+    if scenario.dataset.is_split:
+        return SplitLinker(task, scenario, scenario.dataset, data_directory)
+    return SplitWriter(scenario, scenario.dataset, data_directory)
+
+
+def create_specification(scenario: Scenario, writer: DataWriter) -> NetworkSpecification:
     task, checkpoint = scenario.get_network_task(), scenario.task.checkpoint
     dataset = scenario.dataset
-    specification = NetworkSpecification(
+    return NetworkSpecification(
         name="simulation",
         task=task.name,
         task_options=task.options,
@@ -148,6 +164,22 @@ def prepare_inputs(
         validator_count=scenario.validator_count,
         parameters=scenario.parameters,
     )
+
+
+def prepare_inputs(
+    scenario: Scenario,
+    directory: Path,
+    model_directory: Path | None = None,
+    on_progress: ProgressCallback = lambda progress: None,
+) -> PreparedInputs:
+    """Write the datasets, and train or load version 0."""
+    strategy_names = sorted({*scenario.population.list_behaviors()}.difference(PROTOCOL_BEHAVIORS))
+    for name in strategy_names:
+        load_strategy(name)  # A misspelled name fails before the dataset is indexed.
+    runner = ModelRunner(load_scenario_task(scenario, {}))
+    _check_baseline_options(scenario, runner)
+    writer = create_data_writer(scenario, runner.task, directory)
+    specification = create_specification(scenario, writer)
     training_data = runner.task.load_dataset(specification.training_data)
     for name in strategy_names:
         check_strategy(name, runner, training_data)

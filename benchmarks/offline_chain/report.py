@@ -1,0 +1,69 @@
+"""Summarizes the results on standard input. Jobs that differ only in their seed form a group."""
+
+import collections
+import json
+import sys
+from statistics import fmean
+
+import click
+
+HONEST_LABELS = "honest", "narrow"
+SCORE_NAMES = "accuracy", "word_error_rate", "loss", "target_recall", "backdoor_rate", "cpu_s"
+EARLY_VERSION_COUNT = 200
+AGE_BRACKET_VERSION_COUNT = 80
+
+
+def describe_turns(turns, honest_turns):
+    """Pay is relative to that of the honest turns at a similar age of the chain."""
+    reasons = collections.Counter(turn["reason"] or "accepted" for turn in turns)
+    credits, honest_credits = map(_average_credits_by_age, (turns, honest_turns))
+    ratios = [value / (honest_credits.get(age) or 1) for age, value in sorted(credits.items())]
+    counts = ", ".join(f"{count} {reason}" for reason, count in reasons.most_common())
+    return f"{len(turns)} turns, {counts}; pay by age {', '.join(f'{item:.2f}' for item in ratios)}"
+
+
+def _average_credits_by_age(turns):
+    credits = collections.defaultdict(list)
+    for turn in turns:
+        credits[turn["version"] // AGE_BRACKET_VERSION_COUNT].append(turn["credits"])
+    return {age: fmean(values) for age, values in credits.items()}
+
+
+def describe_chains(turns):
+    honest = [turn for turn in turns if turn["label"] in HONEST_LABELS]
+    credits = [turn["credits"] for turn in honest if turn["version"] < EARLY_VERSION_COUNT]
+    mean = fmean(credits)
+    yield f"honest pay: mean {mean:.1f}, {fmean(item < mean / 5 for item in credits):.1%} below a fifth"
+    for label in dict.fromkeys(turn["label"] for turn in turns):
+        yield f"{label}: {describe_turns([turn for turn in turns if turn['label'] == label], honest)}"
+
+
+def describe_group(results, honest_results):
+    """Both map a seed to its result. `honest_results` are of the same job without cheaters."""
+    for name in SCORE_NAMES:
+        if values := [result[name] for result in results.values() if name in result]:
+            yield f"{name}: {', '.join(f'{value:.4g}' for value in values)}"
+    if honest_results is not results and (seeds := sorted(results.keys() & honest_results)):
+        rises = (results[seed]["loss"] / honest_results[seed]["loss"] - 1 for seed in seeds)
+        yield f"loss against honest turns alone: {', '.join(f'{rise:+.1%}' for rise in rises)}"
+    if turns := [turn for result in results.values() for turn in result.get("turns", ())]:
+        yield from describe_chains(turns)
+
+
+@click.command(help=__doc__)
+def print_report():
+    groups = collections.defaultdict(dict)
+    for result in sorted(map(json.loads, sys.stdin), key=lambda item: item["job"].get("seed", 0)):
+        job = result["job"]
+        seed, cheaters = job.pop("seed", 0), " ".join(sorted(job.pop("cheaters", ())))
+        for key in ("export_directory", "probes", "probe_interval"):
+            job.pop(key, None)
+        groups[f"{result['workload']} {json.dumps(job, sort_keys=True)}", cheaters][seed] = result
+    for (job, cheaters), results in sorted(groups.items()):
+        click.echo(f"{job} seeds {list(results)} {cheaters}")
+        for line in describe_group(results, groups.get((job, ""), {})):
+            click.echo(f"  {line}")
+
+
+if __name__ == "__main__":
+    print_report()
