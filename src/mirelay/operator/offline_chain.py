@@ -99,7 +99,9 @@ class OfflineChain:
     ) -> Weights:
         """A turn with fewer steps ends sooner, so it is rebased on fewer versions."""
         recipe = self.recipe
-        step_count = min(step_budget, self.limits.max_step_count, recipe.count_max_steps(len(indices)))
+        step_count = min(
+            step_budget, self.limits.max_step_count, recipe.count_max_steps(len(indices))
+        )
         interval_count = math.ceil(self.parameters.pipeline_depth * step_count / step_budget)
         return train_recipe_turn(
             self.runner,
@@ -156,7 +158,9 @@ class OfflineChain:
             generator=self._probe_generator if is_probe else self._generator,
         )
         score_micros = measurement.compute_score_micros()
-        reward = derive_pay_scale(list(self._scores_micros)).compute_reward(self.parameters.max_reward, score_micros)
+        reward = derive_pay_scale(list(self._scores_micros)).compute_reward(
+            self.parameters.max_reward, score_micros
+        )
         if not is_probe:
             self.versions = [*self.versions, child][-self._kept_count :]
             self.head_version, self._refusal_count = self.head_version + 1, 0
@@ -167,7 +171,9 @@ class OfflineChain:
 
     def _run_periodic_jobs(self) -> None:
         terms, version = self._terms, self.head_version
-        if version >= self._gradient_version + compute_gradient_interval(self._secret_data, version):
+        if version >= self._gradient_version + compute_gradient_interval(
+            self._secret_data, version
+        ):
             self._refresh_gradient()
         if version >= terms[-1].steering.next_version:
             terms.append(self._measure_terms(terms[-1]))
@@ -196,7 +202,9 @@ class OfflineChain:
         )
         micros = previous.steering.clip_rate_factor(to_micros(rate_factor))
         steering = replace(previous.steering, version=self.head_version, rate_factor_micros=micros)
-        metric = decode_metric(encode_metric(metric), metric.manifest) if metric else previous.metric
+        metric = (
+            decode_metric(encode_metric(metric), metric.manifest) if metric else previous.metric
+        )
         limits = measure_limits(
             self.runner,
             scale_learning_rate(self.model.recipe, steering.rate_factor),

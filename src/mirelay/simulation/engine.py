@@ -44,7 +44,12 @@ from mirelay.simulation.observers.outages import monitor_replica
 from mirelay.simulation.observers.replicas import observe_replica
 from mirelay.simulation.observers.scoring import VersionScorer
 from mirelay.simulation.performance.resources import ResourceMonitor, count_available_cores
-from mirelay.simulation.preparation import PreparedNetwork, import_scenario_model, prepare_network, run_cancellable
+from mirelay.simulation.preparation import (
+    PreparedNetwork,
+    import_scenario_model,
+    prepare_network,
+    run_cancellable,
+)
 from mirelay.simulation.progress import RunProgress
 from mirelay.simulation.recorder import ExchangeRecorder, get_observer_context
 from mirelay.simulation.relay import Relay

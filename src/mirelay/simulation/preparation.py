@@ -26,7 +26,12 @@ from mirelay.simulation.baselines.runs import (
     check_reference_data,
     load_scenario_task,
 )
-from mirelay.simulation.data.files import ContributorData, SplitLinker, SplitWriter, find_split_entry
+from mirelay.simulation.data.files import (
+    ContributorData,
+    SplitLinker,
+    SplitWriter,
+    find_split_entry,
+)
 from mirelay.simulation.data.synthetic import SyntheticWriter
 from mirelay.simulation.description import NETWORK_DIRECTORY_NAME
 from mirelay.simulation.saved_model import load_initial_model, save_initial_model
