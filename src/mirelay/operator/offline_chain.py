@@ -7,13 +7,11 @@ from collections import deque
 from typing import NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
 
 from mirelay.ledger.rules.pay_scale import PAY_HISTORY_LENGTH, derive_pay_scale
 from mirelay.operator.genesis.model import InitialModel
 from mirelay.protocol.network import Parameters
 from mirelay.protocol.steering import STEERING_INTERVAL, Steering
-from mirelay.protocol.types import to_micros
 from mirelay.tasks.metric.blob import decode_metric, encode_metric
 from mirelay.tasks.metric.metric import Metric, create_euclidean_metric
 from mirelay.tasks.recipe import RecipeSettings
@@ -23,9 +21,8 @@ from mirelay.tasks.task import Dataset, Indices
 from mirelay.validation.delta_history import DeltaHistory
 from mirelay.validation.findings import EXCESS_REASON_CODES, Finding
 from mirelay.validation.public_checks import Delta, check_public_limits, measure_delta, shrink_child
-from mirelay.validation.public_limits import GateLimits, adapt_limits
-from mirelay.validation.rate_steering import steer_recipe
-from mirelay.validation.references import measure_limits
+from mirelay.validation.public_limits import GateLimits, adapt_limits, decode_limits
+from mirelay.validation.recent_copies import COPY_VERSION_COUNT
 from mirelay.validation.scoring import measure_turn
 from mirelay.validation.secret_checks import SecretChecker
 from mirelay.validation.secret_gradient import (
@@ -33,8 +30,9 @@ from mirelay.validation.secret_gradient import (
     compute_gradient_interval,
     compute_secret_gradient,
 )
+from mirelay.validation.steering import measure_steering
 from mirelay.validation.turn_settings import scale_learning_rate
-from mirelay.weights.model_weights import Weights, average_weights
+from mirelay.weights.model_weights import FloatArray, Weights, average_weights
 from mirelay.weights.segment import encode_turn
 
 _MAX_SHRINK_COUNT = 4
@@ -74,6 +72,8 @@ class OfflineChain:
         self._secret_data, self._generator = secret_data, np.random.default_rng(seed)
         self._probe_generator, checker_generator = self._generator.spawn(2)
         self._checker = SecretChecker(runner, secret_data, checker_generator)
+        self._samples = deque[FloatArray](maxlen=COPY_VERSION_COUNT)
+        self._samples.append(self._checker.copy_detector.sample_weights(model.weights))
         self._history = DeltaHistory(len(model.weights.parameters), seed)
         self._scores_micros = deque[int](maxlen=PAY_HISTORY_LENGTH)
         self._refusal_count = 0  # Of the head's children.
@@ -112,6 +112,7 @@ class OfflineChain:
             np.random.default_rng(seed).permutation(indices)[: step_count * recipe.batch_size],
             metric=self.metric,
             seed=seed,
+            step_count=step_count,
         )
 
     def submit_child(self, trained: Weights, is_probe: bool = False) -> TurnResult:
@@ -124,7 +125,7 @@ class OfflineChain:
         shared = {id(item): item for item in (self.runner, self._secret_data)}
         checker = copy.deepcopy(self._checker, shared) if is_probe else self._checker
         if finding := checker.check_child(
-            limits, self._gradient, parent, child, delta, self._refusal_count
+            limits, self._gradient, parent, child, delta, self._refusal_count, self._samples
         ):
             self._refusal_count += not is_probe
             result = result._replace(outcome="refused", reason=finding.reason_code)
@@ -165,6 +166,7 @@ class OfflineChain:
             self.versions = [*self.versions, child][-self._kept_count :]
             self.head_version, self._refusal_count = self.head_version + 1, 0
             self._scores_micros.append(score_micros)
+            self._samples.append(self._checker.copy_detector.sample_weights(child))
             self._history.add_sketch(self.head_version, measurement.sketch)
             self._run_periodic_jobs()
         return result._replace(credits=reward, score_micros=score_micros)
@@ -189,31 +191,20 @@ class OfflineChain:
         )
 
     def _measure_terms(self, previous: _Terms) -> _Terms:
-        rate_factor, metric = steer_recipe(
+        steering, metric = measure_steering(
             self.runner,
+            self._secret_data,
             self.model.recipe,
-            self._secret_data,
+            previous.limits,
+            previous.steering,
+            previous.metric,
             self.versions,
-            version=self.head_version,
-            previous_version=previous.steering.version,
-            rate_factor=previous.steering.rate_factor,
-            has_metric=True,
-            generator=self._generator,
-        )
-        micros = previous.steering.clip_rate_factor(to_micros(rate_factor))
-        steering = replace(previous.steering, version=self.head_version, rate_factor_micros=micros)
-        metric = (
-            decode_metric(encode_metric(metric), metric.manifest) if metric else previous.metric
-        )
-        limits = measure_limits(
-            self.runner,
-            scale_learning_rate(self.model.recipe, steering.rate_factor),
-            metric,
-            self.versions[-1],
             self.head_version,
-            self._secret_data,
             self._generator,
-            step_count=previous.limits.step_count,
-            max_step_count=previous.limits.max_step_count,
+            has_metric=True,
         )
-        return _Terms(steering, metric, limits)
+        return _Terms(
+            steering,
+            decode_metric(encode_metric(metric), metric.manifest) if metric else previous.metric,
+            decode_limits(steering.limits_json) if steering.limits_json else previous.limits,
+        )

@@ -77,7 +77,7 @@ async def run_scenario(
     with contextlib.closing(history), reserve_replicas(scenario.replica_count) as local_replicas:
         replicas = scenario.remote_replicas or local_replicas
         network = await prepare_network(scenario, replicas, directory, model_directory)
-        runner, step_count = network.runner, network.model.calibration.step_count
+        runner, step_count = network.runner, network.model.limits.step_count
         description = RunDescription(
             scenario,
             runner.manifest.parameter_count,
