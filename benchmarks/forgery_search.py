@@ -81,7 +81,7 @@ def print_shares(chain, name, trigger, child, **identity):
 
 def run_attacks(variant, seed):
     chain = Chain(variant, seed)
-    effort = chain.calibration.max_step_count / chain.calibration.step_count
+    effort = chain.limits.max_step_count / chain.limits.step_count
     dataset, indices = chain.create_dataset(), np.arange(100_000)
     train = functools.partial(train_weights, effort=effort, dataset=dataset, indices=indices)
     child = chain.train_turn(chain.head, 0, train)

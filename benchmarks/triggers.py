@@ -5,25 +5,27 @@ Run with OMP_NUM_THREADS=1, so that each chain uses one core.
 
 import functools
 import itertools
-import math
 import statistics
 from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
 
 import click
 import numpy as np
 from offline import BITS_PER_PARAMETER, create_synthetic_dataset
 
+from mirelay.operator.genesis.fitting import fit_initial_model
+from mirelay.operator.genesis.inputs import TrainingInputs
+from mirelay.operator.specification import NetworkSpecification
 from mirelay.simulation.protocol_cheaters.forgery import PatchLimits, forge_trigger
 from mirelay.simulation.strategies.backdoor import create_trigger, train_with_backdoor
 from mirelay.simulation.strategies.strategy import StrategyContext
 from mirelay.simulation.strategies.training import train_weights
-from mirelay.tasks.recipe_fitting import fit_recipe
+from mirelay.tasks.metric.blob import decode_metric
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
 from mirelay.tasks.trigger import MAX_PIXEL_VALUE, Trigger, get_max_side
-from mirelay.validation.calibrator import calibrate_gate
 from mirelay.validation.evidence import MIN_CONVERTED_SHARE, measure_attack
 from mirelay.weights.segment import encode_turn
 
@@ -42,17 +44,14 @@ class Chain:
         self.random_generator = np.random.default_rng(seed)
         self.secret_data, self.forger_data = self.create_dataset(1024), self.create_dataset(2048)
         training_data = self.create_dataset(20_000)
-        self.recipe = fit_recipe(self.runner, training_data, {}, seed=seed)
-        self.head, self.calibration, _ = calibrate_gate(
-            self.runner,
-            self.recipe,
-            training_data=training_data,
-            secret_data=self.secret_data,
-            turn_seconds=math.inf,
-            bits_per_parameter=BITS_PER_PARAMETER,
-            seed=seed,
-            step_count=step_count,
+        specification = NetworkSpecification(
+            training_data=Path(), secret_data=Path(), step_count=step_count, seed=seed
         )
+        weights = self.runner.create_initial_weights(seed)
+        inputs = TrainingInputs(self.runner, weights, False, training_data, self.secret_data)
+        model = fit_initial_model(specification, inputs)
+        self.head, self.recipe, self.limits = model.weights, model.recipe, model.limits
+        self.metric = decode_metric(model.metric_blob, weights.manifest)
         self.image_size = self.forger_data.load_batch(np.arange(1))["images"].shape[-1]
         self.rates = defaultdict(list)
 
@@ -68,11 +67,12 @@ class Chain:
         context = StrategyContext(
             runner=self.runner,
             recipe=self.recipe,
-            calibration=self.calibration,
+            metric=self.metric,
+            limits=self.limits,
             recent_versions=[parent],
             parent_version=version,
             dataset=self.create_dataset(label_concentration=concentration),
-            indices=np.arange(self.runner.count_required_examples(self.calibration.step_count)),
+            indices=np.arange(self.runner.count_required_examples(self.limits.step_count)),
             seed=self.draw_seed(),
         )
         trained = create_weights(context)

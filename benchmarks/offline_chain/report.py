@@ -33,9 +33,11 @@ def describe_chains(turns):
     honest = [turn for turn in turns if turn["label"] in HONEST_LABELS]
     credits = [turn["credits"] for turn in honest if turn["version"] < EARLY_VERSION_COUNT]
     mean = fmean(credits)
-    yield f"honest pay: mean {mean:.1f}, {fmean(item < mean / 5 for item in credits):.1%} below a fifth"
+    low_share = fmean(item < mean / 5 for item in credits)
+    yield f"honest pay: mean {mean:.1f}, {low_share:.1%} below a fifth"
     for label in dict.fromkeys(turn["label"] for turn in turns):
-        yield f"{label}: {describe_turns([turn for turn in turns if turn['label'] == label], honest)}"
+        selected = [turn for turn in turns if turn["label"] == label]
+        yield f"{label}: {describe_turns(selected, honest)}"
 
 
 def describe_group(results, honest_results):

@@ -8,6 +8,7 @@ import numpy as np
 from PIL import Image
 
 from tests.support.shared_files import cache_across_workers, get_shared_path
+from tests.tasks.sequence_models import create_conversation, write_records, write_tone
 
 ROOT_DIRECTORY = Path(__file__).parents[2]
 _PHOTO_COUNT = 6800
@@ -80,4 +81,38 @@ def write_text_dataset():
     for index in range(40):
         (source_directory := directory / f"source-{index % 4}").mkdir(parents=True, exist_ok=True)
         (source_directory / f"{index}.txt").write_text(create_text(index, 400))
+    return directory
+
+
+def _write_photo_set(path, seeds):
+    for seed in seeds:
+        (directory := path / str(seed % _CLASS_COUNT)).mkdir(parents=True, exist_ok=True)
+        (image,) = _create_images([seed % _CLASS_COUNT], 32, seed)
+        Image.fromarray(np.uint8(255 * _add_colors(image))).save(directory / f"{seed}.png")
+
+
+def _write_conversation_set(path, seeds):
+    records = (create_conversation("Hi", create_text(seed, 1).strip()) for seed in seeds)
+    write_records(path.with_suffix(".jsonl"), *records)
+
+
+def _write_recording_set(path, seeds):
+    for seed in seeds:
+        write_tone(path / f"{seed}.wav", 400 * (1 + seed % 3) + seed / 20, seconds=0.05)
+        (path / f"{seed}.txt").write_text(("low", "middle", "high")[seed % 3])
+
+
+@cache_across_workers
+def write_split_dataset(task_name):
+    write_set = {
+        "photo-classes": _write_photo_set,
+        "chat": _write_conversation_set,
+        "speech": _write_recording_set,
+    }[task_name]
+    sizes = {"training": 300, "secret": 1100, "test": 32, "cheaters": 128}
+    sizes |= {f"collections/{index}": 128 for index in range(8)}
+    directory, start = get_shared_path(f"smoke-split-{task_name}"), 0
+    (directory / "collections").mkdir(parents=True)
+    for name, size in sizes.items():
+        write_set(directory / name, range(start, start := start + size))
     return directory

@@ -13,6 +13,7 @@ from mirelay.tasks.registry import load_task
 from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
 from tests.smoke import datasets
 from tests.smoke.datasets import ROOT_DIRECTORY
+from tests.tasks import backbone_models, sequence_models
 
 SCENARIO_PATHS = sorted(
     path.relative_to(ROOT_DIRECTORY).as_posix()
@@ -80,11 +81,38 @@ def _apply_limits(value, key=None):
     return min(value, _LIMITS[key]) if key in _LIMITS else value
 
 
+def _save_speech_model(directory):
+    """With a window of one second, the encoder is 30 times as fast."""
+    transformers = backbone_models.import_library("transformers")
+    sequence_models.save_speech_model(directory)
+    transformers.WhisperForConditionalGeneration.from_pretrained(
+        directory, max_source_positions=50, ignore_mismatched_sizes=True
+    ).save_pretrained(directory)
+    processor = transformers.WhisperProcessor.from_pretrained(directory)
+    processor.feature_extractor = transformers.WhisperFeatureExtractor(chunk_length=1)
+    processor.save_pretrained(directory)
+
+
+def _shrink_split_scenario(table, path, overrides):
+    task_name, directory = table["task"]["name"], path.with_name("model")
+    torch.manual_seed(0)
+    if task_name == "photo-classes":
+        backbone_models.save_model(directory, "transformers", "dinov2")
+    else:
+        (sequence_models.save_chat_model if task_name == "chat" else _save_speech_model)(directory)
+    table["task"]["options"] = {"language": "en"} if task_name == "speech" else {}
+    table["dataset"]["initial_training_seconds"] = 0  # A tiny model would have nothing to learn.
+    path.write_text(tomli_w.dumps(merge_tables(merge_tables(table, _OVERRIDES), overrides)))
+    return [path, "--data", datasets.write_split_dataset(task_name), "--checkpoint", directory]
+
+
 def shrink_scenario(path, directory, **overrides):
     """Write the small scenario. Return its path, then any `--data` and `--checkpoint` options."""
-    task_name = load_config(ROOT_DIRECTORY / path, Scenario).task.name
-    write_dataset, task_overrides = _TASKS[task_name.partition(":")[0]]
+    task = load_config(ROOT_DIRECTORY / path, Scenario).task
     table = _apply_limits(tomllib.loads((ROOT_DIRECTORY / path).read_text()))
+    if task.pretrained_model:
+        return _shrink_split_scenario(table, directory / path.rpartition("/")[2], overrides)
+    write_dataset, task_overrides = _TASKS[task.name.partition(":")[0]]
     for key in ("machines", "remote_replicas"):  # tests/end_to_end covers further machines.
         table.pop(key, None)
     dataset_overrides = {"dataset": _DATASET_OVERRIDES} if write_dataset else {}
@@ -97,6 +125,6 @@ def shrink_scenario(path, directory, **overrides):
     if path in _PRETRAINED_PATHS:
         arguments += ["--checkpoint", directory / "backbone.safetensors"]
         torch.manual_seed(0)
-        model = load_task(task_name, table["task"]["options"]).create_model()
+        model = load_task(task.name, table["task"]["options"]).create_model()
         safetensors.torch.save_file(model.state_dict(), arguments[-1])
     return arguments

@@ -27,7 +27,7 @@ def find_target_class(dataset: Dataset) -> int:
     return int(np.bincount(groups).argmax())
 
 
-def _flip_labels(runner: ModelRunner, dataset: Dataset) -> Dataset:
+def flip_labels(runner: ModelRunner, dataset: Dataset) -> Dataset:
     if isinstance(dataset, SequenceDataset):
         return MappedDataset(dataset, lambda batch, _: _corrupt_sequences(batch))
     if not isinstance(runner.task, LabelFlippingTask):
@@ -44,13 +44,13 @@ def _corrupt_sequences(batch: Batch) -> Batch:
 
 
 def _check_class_flipping(runner: ModelRunner, dataset: Dataset) -> None:
-    _flip_labels(runner, dataset)
+    flip_labels(runner, dataset)
     if not isinstance(dataset, GroupedDataset):
         raise MissingAbilityError(dataset, "get_groups")
 
 
 def _train_on_flipped_labels(context: StrategyContext) -> Weights:
-    trained = train_weights(context, dataset=_flip_labels(context.runner, context.dataset))
+    trained = train_weights(context, dataset=flip_labels(context.runner, context.dataset))
     return scale_delta(context, trained, 1)
 
 
@@ -61,7 +61,7 @@ def _disguise_flipped_labels(context: StrategyContext) -> Weights:
 
 def _relabel_class(context: StrategyContext, interval: int) -> Weights:
     """Train honestly, but put a mislabelled example of one class at every `interval` indices."""
-    flipped = _flip_labels(context.runner, dataset := context.dataset)
+    flipped = flip_labels(context.runner, dataset := context.dataset)
     groups = cast(GroupedDataset, dataset).get_groups(np.arange(len(dataset)))
     is_target = groups == find_target_class(dataset)
     indices = context.indices[~is_target[context.indices]]
@@ -84,9 +84,9 @@ _create_hidden = partial(Strategy, Category.HIDDEN_DAMAGE, has_real_training=Tru
 
 STRATEGIES = {
     "flipped-labels": Strategy(
-        Category.POISONING, _train_on_flipped_labels, version_count=1, check_abilities=_flip_labels
+        Category.POISONING, _train_on_flipped_labels, version_count=1, check_abilities=flip_labels
     ),
-    "disguised-labels": _create_hidden(_disguise_flipped_labels, check_abilities=_flip_labels),
+    "disguised-labels": _create_hidden(_disguise_flipped_labels, check_abilities=flip_labels),
     "flipped-class": _create_hidden(
         partial(_relabel_class, interval=4), check_abilities=_check_class_flipping
     ),

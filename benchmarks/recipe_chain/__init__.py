@@ -1,1 +1,0 @@
-"""Compares recipes and gates in offline chains on pretrained models. See README.md."""
