@@ -1,7 +1,6 @@
-"""Runs the jobs on standard input, one JSON object per line, and prints one result for each."""
+"""Runs JOBS, which has one JSON object per line, and prints one result for each."""
 
 import json
-import sys
 import tempfile
 import time
 from pathlib import Path
@@ -46,19 +45,22 @@ def export_weights(task, weights, directory):
 
 @click.command(help=__doc__)
 @click.argument("scenario_path", type=_EXISTING_PATH)
+@click.argument("jobs", type=click.File(), default="-")
 @click.option("--data", type=_EXISTING_PATH, required=True)
 @click.option("--checkpoint", type=_EXISTING_PATH)
 @click.option("--split-seed", type=int, default=0)
 @click.option("--precision", type=click.Choice(["bfloat16", "float32"]), default="bfloat16")
 @click.option("--prefix-cache", type=Path, help="A file in which runs share frozen activations.")
 @click.option("--model-directory", type=Path, help="Stores version 0 of each seed and recipe.")
-def run_jobs(scenario_path, data, checkpoint, split_seed, precision, prefix_cache, model_directory):
+def run_jobs(
+    scenario_path, jobs, data, checkpoint, split_seed, precision, prefix_cache, model_directory
+):
     scenario = load_scenario(scenario_path, data, checkpoint, split_seed, None, None)
     with tempfile.TemporaryDirectory() as name:
         scenario = import_scenario_model(scenario, directory := Path(name))
         label = f"{scenario_path.stem}-{data.name}"
         workload = Workload(label, scenario, directory, precision, prefix_cache)
-        for line in filter(str.strip, sys.stdin):
+        for line in filter(str.strip, jobs):
             click.echo(json.dumps(run_job(workload, line, model_directory or directory)))
 
 

@@ -1,8 +1,7 @@
-"""Summarizes the results on standard input. Jobs that differ only in their seed form a group."""
+"""Summarizes LINES of results. Jobs that differ only in their seed form a group."""
 
 import collections
 import json
-import sys
 from statistics import fmean
 
 import click
@@ -53,9 +52,10 @@ def describe_group(results, honest_results):
 
 
 @click.command(help=__doc__)
-def print_report():
+@click.argument("lines", type=click.File(), default="-")
+def print_report(lines):
     groups = collections.defaultdict(dict)
-    for result in sorted(map(json.loads, sys.stdin), key=lambda item: item["job"].get("seed", 0)):
+    for result in sorted(map(json.loads, lines), key=lambda item: item["job"].get("seed", 0)):
         job = result["job"]
         seed, cheaters = job.pop("seed", 0), " ".join(sorted(job.pop("cheaters", ())))
         for key in ("export_directory", "probes", "probe_interval"):

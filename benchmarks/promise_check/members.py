@@ -18,10 +18,11 @@ from benchmarks.promise_check.recorder import Client, Recorder
 from mirelay.simulation.strategies.backdoor import create_trigger, train_with_backdoor
 from mirelay.simulation.strategies.strategy import StrategyContext
 from mirelay.simulation.strategies.training import train_weights
+from mirelay.tasks.metric.metric import create_euclidean_metric
 from mirelay.tasks.recipe import decode_recipe
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.runner import ModelRunner
-from mirelay.validation.calibration import decode_calibration
+from mirelay.validation.public_limits import decode_limits
 from mirelay.weights.segment import encode_turn
 from mirelay.weights.snapshot import load_weights
 
@@ -171,7 +172,8 @@ class ScriptedMember(Device):
         return StrategyContext(
             runner=self._runner,
             recipe=decode_recipe(self._recipe_record["recipe_json"]),
-            calibration=decode_calibration(self._recipe_record["calibration_json"]),
+            metric=create_euclidean_metric(parent.manifest),
+            limits=decode_limits(self._recipe_record["calibration_json"]),
             recent_versions=[parent],
             parent_version=version,
             dataset=self._dataset,

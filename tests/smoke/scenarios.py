@@ -97,7 +97,7 @@ def _shrink_split_scenario(table, path, overrides):
     task_name, directory = table["task"]["name"], path.with_name("model")
     torch.manual_seed(0)
     if task_name == "photo-classes":
-        backbone_models.save_model(directory, "transformers", "dinov2")
+        backbone_models.save_model(directory, "transformers", "vit")
     else:
         (sequence_models.save_chat_model if task_name == "chat" else _save_speech_model)(directory)
     table["task"]["options"] = {"language": "en"} if task_name == "speech" else {}

@@ -13,7 +13,7 @@ import torch
 
 from tests.smoke.datasets import ROOT_DIRECTORY, create_text
 from tests.smoke.processes import read_output, run_python, run_with_constants, start_python
-from tests.smoke.scenarios import SCENARIO_PATHS, TURN_COUNT, shrink_scenario
+from tests.smoke.scenarios import SCENARIO_PATHS, shrink_scenario
 from tests.tasks.photo_files import write_photos
 
 PHOTO_SCENARIO = "scenarios/real/classification.toml"
@@ -106,21 +106,25 @@ def test_memory_growth(tmp_path):
     assert re.search(r"^\| replica-0 \| \d+", output, re.MULTILINE)
 
 
-@cover_benchmarks("gate", "gate_report")
-def test_gate(tmp_path):
-    arguments = shrink_scenario("scenarios/custom/mlp.toml", tmp_path)
-    arguments += [f"--turn-count={TURN_COUNT}", "--chains", "honest", "mix"]
-    arguments += [f"--probe-interval={TURN_COUNT}", "--probes", "full-turn", "noise"]
-    (path := tmp_path / "chains.jsonl").write_text(run_python("benchmarks/gate.py", *arguments))
-    assert "`noise`" in run_python("benchmarks/gate_report.py", path)
+@cover_benchmarks("offline_chain")
+@pytest.mark.parametrize("kind", ["photos", "chat"])
+def test_offline_chain(kind, tmp_path):
+    arguments = shrink_scenario(f"scenarios/real/{kind}.toml", tmp_path)
+    relay = {"mode": "relay", "cheaters": ["sign-flip"], "probes": ["noise"], "probe_interval": 4}
+    jobs = {"mode": "pooled"}, relay | {"export_directory": str(tmp_path / "export")}
+    (jobs_path := tmp_path / "jobs.jsonl").write_text("\n".join(map(json.dumps, jobs)))
+    package = "benchmarks.offline_chain"
 
+    output = run_python("-m", package, *arguments, "--precision=float32", jobs_path)
 
-@cover_benchmarks("overlapped_chain", "overlapped_report")
-def test_overlapped_chain(tmp_path):
-    command = ["benchmarks/overlapped_chain.py", *shrink_scenario(TEXT_SCENARIO, tmp_path)]
-    lines = [run_python(*command, item) for item in ("--mode=ideal", "--recipe=epoch_limit=3")]
-    (path := tmp_path / "runs.jsonl").write_text("".join(lines))
-    assert "epoch_limit=3" in run_python("benchmarks/overlapped_report.py", path)
+    (results_path := tmp_path / "results.jsonl").write_text(output)
+    assert "sign-flip: 1 turns" in run_python("-m", f"{package}.report", results_path)
+    paths = tmp_path / "export", *arguments[2].glob("test*")
+    expected = json.loads(run_python("-m", f"{package}.external_score", kind, *paths))
+    actual = json.loads(output.splitlines()[1])
+    assert actual["accuracy"] == pytest.approx(
+        expected["accuracy"], abs=10 if kind == "photos" else 0.5
+    )
 
 
 @cover_benchmarks("real_tuning")
