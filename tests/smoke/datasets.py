@@ -102,8 +102,7 @@ def _write_recording_set(path, seeds):
         (path / f"{seed}.txt").write_text(("low", "middle", "high")[seed % 3])
 
 
-@cache_across_workers
-def write_split_dataset(task_name):
+def write_split_dataset(task_name, directory):
     write_set = {
         "photo-classes": _write_photo_set,
         "chat": _write_conversation_set,
@@ -111,7 +110,7 @@ def write_split_dataset(task_name):
     }[task_name]
     sizes = {"training": 300, "secret": 1100, "test": 32, "cheaters": 128}
     sizes |= {f"collections/{index}": 128 for index in range(8)}
-    directory, start = get_shared_path(f"smoke-split-{task_name}"), 0
+    start = 0
     (directory / "collections").mkdir(parents=True)
     for name, size in sizes.items():
         write_set(directory / name, range(start, start := start + size))

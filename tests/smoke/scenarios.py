@@ -103,7 +103,8 @@ def _shrink_split_scenario(table, path, overrides):
     table["task"]["options"] = {"language": "en"} if task_name == "speech" else {}
     table["dataset"]["initial_training_seconds"] = 0  # A tiny model would have nothing to learn.
     path.write_text(tomli_w.dumps(merge_tables(merge_tables(table, _OVERRIDES), overrides)))
-    return [path, "--data", datasets.write_split_dataset(task_name), "--checkpoint", directory]
+    data_path = datasets.write_split_dataset(task_name, path.with_name("data"))
+    return [path, "--data", data_path, "--checkpoint", directory]
 
 
 def shrink_scenario(path, directory, **overrides):
