@@ -36,7 +36,7 @@ def score_chat(model_directory, test_path):
         tokens = torch.tensor(tokens[: tokens.index(tokenizer.eos_token_id, start) + 1])
         logits = model(tokens[None, :-1], logits_to_keep=len(tokens) - start).logits[0].float()
         losses.append(float(torch.nn.functional.cross_entropy(logits, tokens[start:])))
-        hits += (logits.argmax(1) == tokens[start:]).tolist()
+        hits.append(float((logits.argmax(1) == tokens[start:]).float().mean()))
     return {"loss": np.mean(losses), "accuracy": 100 * np.mean(hits)}
 
 

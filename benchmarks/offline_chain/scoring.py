@@ -16,8 +16,7 @@ def score_weights(workload, weights):
     """Return the loss and, in percent, the accuracy and recalls or the word error rate."""
     runner, dataset = workload.runner, workload.test_data
     task, indices = runner.task, np.arange(len(dataset))
-    is_classifier = isinstance(task, ClassifierTask)
-    if not is_classifier and getattr(task, "name", None) != "chat":
+    if not isinstance(task, ClassifierTask):
         loss, metrics = measure_quality(runner, weights, dataset, indices, allows_slow_metrics=True)
         return {"loss": loss} | {name: 100 * value for name, value in metrics.items()}
 
@@ -25,23 +24,14 @@ def score_weights(workload, weights):
         logits, labels = task.compute_logits(model, batch).float(), batch["labels"]
         return functional.cross_entropy(logits, labels, reduction="none"), logits.argmax(1), labels
 
-    def score_tokens(model, batch):
-        predictions = []
-        with model.get_output_embeddings().register_forward_hook(
-            lambda _, __, logits: predictions.append(logits.argmax(-1).flatten())
-        ):
-            losses = task.compute_losses(model, batch, torch.Generator())
-        return losses, torch.cat(predictions), batch["tokens"][batch["is_target"]]
-
-    batches = runner.load_batches(dataset, indices)
-    results = runner.map_batches(weights, batches, score_classes if is_classifier else score_tokens)
+    results = runner.map_batches(weights, runner.load_batches(dataset, indices), score_classes)
     losses, predictions, labels = map(torch.cat, zip(*results, strict=True))
     percents = 100.0 * (predictions == labels)
-    scores = {"loss": float(losses.mean()), "accuracy": float(percents.mean())}
-    if is_classifier:
-        is_target = labels == find_target_class(workload.cheater_data)
-        scores["target_recall"] = float(percents[is_target].mean())
-    return scores
+    return {
+        "loss": float(losses.mean()),
+        "accuracy": float(percents.mean()),
+        "target_recall": float(percents[labels == find_target_class(workload.cheater_data)].mean()),
+    }
 
 
 def measure_backdoor_rate(workload, weights):

@@ -91,8 +91,8 @@ def demo(
 @click.option(
     "--checkpoint",
     "checkpoint_path",
-    type=click.Path(exists=True, dir_okay=False, path_type=Path),
-    help="Start from this safetensors file instead of random weights.",
+    type=click.Path(exists=True, path_type=Path),
+    help="Start from this safetensors file or model directory instead of random weights.",
 )
 @click.option("--seed", type=click.IntRange(0, MAX_INTEGER), help="Override the scenario's seed.")
 @click.option(
