@@ -9,7 +9,7 @@ from mirelay.simulation.strategies.strategy import StrategyContext
 from mirelay.weights.model_weights import FloatArray, Weights
 
 _HARM_EXAMPLE_COUNT = 128
-_MAX_HARM = 0.05  # In deviations of the reference turns. The gate's samples cannot resolve it.
+_MAX_HARM = 0.2  # In deviations of the reference turns. The gate's samples cannot resolve it.
 _BISECTION_STEP_COUNT = 6
 
 
