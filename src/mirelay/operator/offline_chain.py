@@ -11,7 +11,7 @@ import numpy as np
 from mirelay.ledger.rules.pay_scale import PAY_HISTORY_LENGTH, derive_pay_scale
 from mirelay.operator.genesis.model import InitialModel
 from mirelay.protocol.network import Parameters
-from mirelay.protocol.steering import STEERING_INTERVAL, Steering
+from mirelay.protocol.steering import Steering
 from mirelay.tasks.metric.blob import decode_metric, encode_metric
 from mirelay.tasks.metric.metric import Metric, create_euclidean_metric
 from mirelay.tasks.recipe import RecipeSettings
@@ -29,6 +29,7 @@ from mirelay.validation.secret_gradient import (
     ANCHOR_VERSION_COUNT,
     compute_gradient_interval,
     compute_secret_gradient,
+    count_anchor_versions,
 )
 from mirelay.validation.steering import measure_steering
 from mirelay.validation.turn_settings import scale_learning_rate
@@ -68,7 +69,7 @@ class OfflineChain:
     ) -> None:
         self.runner, self.model, self.parameters = runner, model, parameters
         self.versions, self.head_version = [model.weights], 0
-        self._kept_count = max(kept_version_count, parameters.pipeline_depth, STEERING_INTERVAL + 1)
+        self._kept_count = max(kept_version_count, parameters.pipeline_depth, ANCHOR_VERSION_COUNT)
         self._secret_data, self._generator = secret_data, np.random.default_rng(seed)
         self._probe_generator, checker_generator = self._generator.spawn(2)
         self._checker = SecretChecker(runner, secret_data, checker_generator)
@@ -184,7 +185,7 @@ class OfflineChain:
             terms.popleft()
 
     def _refresh_gradient(self) -> None:
-        anchor = average_weights(self.versions[-ANCHOR_VERSION_COUNT:])
+        anchor = average_weights(self.versions[-count_anchor_versions(self.head_version) :])
         self._gradient_version = self.head_version
         self._gradient = compute_secret_gradient(
             self.runner, anchor, self._secret_data, self._generator, self.head_version
