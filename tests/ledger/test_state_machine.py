@@ -21,6 +21,7 @@ from mirelay.ledger.verification import verify_ledger
 from mirelay.protocol import commands, events
 from mirelay.protocol.api import Books
 from mirelay.protocol.commands import GateDecision
+from mirelay.protocol.enrollment import Enrollment
 from mirelay.protocol.network import Role
 from mirelay.protocol.records import Archive, Outcome
 from mirelay.simulation.checker.books import check_outcome_amounts
@@ -312,6 +313,7 @@ class LedgerMachine(RuleBasedStateMachine):
         archive = Archive(
             "https://archive.invalid", max(driver.state.head.version, 1), "https://second.invalid"
         )
+        driver.send(OPERATOR, commands.SetEnrollment(Enrollment()))
         driver.send(OPERATOR, commands.SetMirrors((archive.url,)))
         driver.send(OPERATOR, commands.ArchiveVersions(archive, 0))
         self.check_promises()

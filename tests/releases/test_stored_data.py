@@ -44,6 +44,7 @@ ARCHIVE_PATHS = sorted((Path(__file__).parent / "archives").glob("*.tar.xz"))
 UNRELEASED_TAGS = {  # Until the release adds its archive.
     *("turn_deferred", "upgrade_rules", "report_steering", "steering_changed"),
     *("undo_version", "cancel_undo", "report_undo", "undo_requested", "undo_cancelled"),
+    *("set_enrollment", "enrollment_changed"),
 }
 
 

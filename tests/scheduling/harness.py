@@ -46,11 +46,12 @@ class Harness:
         for _ in range(account_count):
             self.add_account()
 
-    def add_account(self, balance=10_000):
+    def add_account(self, balance=10_000, *, is_sponsored=False):
         account_id = compute_hash(f"account-{len(self.accounts)}")
         self.accounts.append(account_id)
-        self.state.apply_event(events.VoucherRedeemed(account_id, account_id))
-        self.state.apply_event(events.Transfer("external", account_id, balance))
+        self.state.apply_event(events.VoucherRedeemed(account_id, account_id, is_sponsored))
+        destination = f"sponsored:{account_id}" if is_sponsored else account_id
+        self.state.apply_event(events.Transfer("external", destination, balance))
         self.apply_request(account_id, commands.JoinQueue())
         return account_id
 

@@ -14,7 +14,9 @@ from mirelay.contributor.account import (
     join_network,
     withdraw_credits,
 )
+from mirelay.contributor.joining import join_by_link
 from mirelay.contributor.state import StateDirectory
+from mirelay.protocol.links import LINK_PREFIX, decode_link
 from mirelay.protocol.records import Withdrawal
 from mirelay.protocol.tokens import decode_invite, decode_voucher
 from mirelay.protocol.types import MAX_INTEGER
@@ -25,17 +27,20 @@ _STALLED_EXIT_CODE = 3  # Click uses 1 for a failure and 2 for a usage error.
 
 
 @click.command()
-@click.argument("invite_lines", metavar="INVITE", nargs=-1, required=True)
+@click.argument("invite_lines", metavar="LINK", nargs=-1, required=True)
 @click.option("--voucher", help="Redeem this voucher for credits.")
 @directory_option
 @json_option
 def join(
     invite_lines: tuple[str, ...], voucher: str | None, directory: StateDirectory, as_json: bool
 ) -> None:
-    """Join the network of INVITE, and create an account key if there is none."""
+    """Join the network of LINK or of an invite, and create an account key if there is none."""
     signed_voucher = None if voucher is None else decode_voucher(voucher)
-    invite = decode_invite("".join(invite_lines))  # The shell splits an unquoted, wrapped invite.
-    result = run_command(join_network(directory, invite, signed_voucher))
+    token = "".join(invite_lines)  # The shell splits unquoted, wrapped text.
+    if LINK_PREFIX in token.lower():
+        result = run_command(join_by_link(directory, decode_link(token), signed_voucher))
+    else:
+        result = run_command(join_network(directory, decode_invite(token), signed_voucher))
     text = (
         f"{format_status(result)}\n"
         "Next: `mirelay key backup -o FILE`, because only the key controls the credits, "

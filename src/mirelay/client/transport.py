@@ -110,7 +110,7 @@ class Transport:
                 )
                 result = self._decode_response(call, attempt, response)
             except (aiohttp.ClientError, OSError, ValueError) as error:
-                attempt.failure = _describe_error(error)
+                attempt.failure = describe_error(error)
                 if isinstance(error, TimeoutError):
                     await self.connections.discard_connections()
                 raise AttemptError(attempt.failure) from error
@@ -228,7 +228,7 @@ class Transport:
             raise InvalidResponseError(f"ledger index {attempt.index} is below {required}")
 
 
-def _describe_error(error: Exception) -> str:
+def describe_error(error: Exception) -> str:
     """aiohttp's text has the `repr` of the SSL context, and omits the name of the errno."""
     if isinstance(error, aiohttp.ClientHttpProxyError):  # Its text can have the proxy's password.
         return f"the proxy refused the connection with status {error.status}"

@@ -149,6 +149,8 @@ def _decide_operator_request(
             return administration.rotate_secret(state, request.secret_data_hash)
         case commands.SetMirrors():
             return [events.MirrorsChanged(request.urls)]
+        case commands.SetEnrollment():
+            return [events.EnrollmentChanged(request.enrollment)]
         case commands.ArchiveVersions():
             return archives.archive_versions(state, request)
         case commands.ReplaceMember():

@@ -5,23 +5,33 @@ import itertools
 from collections.abc import Sequence
 
 from mirelay.ledger.overview import list_newest_turns
+from mirelay.ledger.rules.sponsorship import count_remaining_deposits
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol import pages
 from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.links import encode_link
 from mirelay.protocol.network import Role
 from mirelay.protocol.receipts import create_turn_receipt
 from mirelay.protocol.records import Revert, Version
 from mirelay.protocol.tokens import Invite, encode_invite
 
 
-def create_network_page(state: LedgerState, ca_pem: str) -> pages.NetworkPage:
+def create_invite(state: LedgerState, ca_pem: str) -> Invite:
     members = (state.members[key] for key in sorted(state.members))
     urls = tuple(member.url for member in members if member.role is Role.REPLICA and member.url)
+    return Invite(state.network_id, ca_pem, urls)
+
+
+def create_network_page(state: LedgerState, ca_pem: str) -> pages.NetworkPage:
+    invite = create_invite(state, ca_pem)
     exclusions = itertools.islice(state.exclusions.items(), pages.ROWS_PER_PAGE)
     return pages.NetworkPage(
         task_name=state.genesis.task.name,
         task_options_json=state.genesis.task.options_json,
-        invite=encode_invite(Invite(state.network_id, ca_pem, urls)),
+        invite=encode_invite(invite),
+        link=encode_link(invite),
+        enrollment=state.enrollment,
+        sponsored_deposit_count=count_remaining_deposits(state),
         pay=_summarize_pay(state),
         revert_count=len(state.reverts),
         reverts=tuple(reversed(state.reverts[-pages.ROWS_PER_PAGE :])),

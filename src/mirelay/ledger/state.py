@@ -12,6 +12,7 @@ from mirelay.ledger.lineage import is_optional_checkpoint, iterate_lineage
 from mirelay.ledger.tables import AppendOnlyList, Table
 from mirelay.ledger.transitions import get_next_state
 from mirelay.protocol import events
+from mirelay.protocol.enrollment import Enrollment
 from mirelay.protocol.entries import LedgerEntry
 from mirelay.protocol.errors import ErrorBody, ErrorCode, RequestError
 from mirelay.protocol.evaluations import is_evaluated_version
@@ -59,6 +60,10 @@ class LedgerState(Struct, kw_only=True):
     # Its keys are the registered accounts.
     account_turn_ids: Table[str, tuple[int, ...]] = field(default_factory=Table)
     redeemed_serials: Table[str, None] = field(default_factory=Table)
+    enrollment: Enrollment = field(default_factory=Enrollment)
+    sponsored_account_ids: Table[str, None] = field(default_factory=Table)  # By a public voucher.
+    sponsored_times_ms: AppendOnlyList[int] = field(default_factory=AppendOnlyList)
+    sponsored_counts: Table[str, int] = field(default_factory=Table)  # By the voucher's serial.
     withdrawals: AppendOnlyList[Withdrawal] = field(default_factory=AppendOnlyList)
     # The last cold start or accepted restore. Entries may have been lost just before it.
     cold_start_index: int = 0
@@ -214,6 +219,11 @@ class LedgerState(Struct, kw_only=True):
         turn_ids = self.account_turn_ids.get(account_id)
         return turn if turn_ids and (turn := self.turns[turn_ids[-1]]).state.is_pending else None
 
+    def is_sponsored(self, account_id: str) -> bool:
+        """Return whether the account has a public voucher, and cannot pay a deposit without it."""
+        is_member = account_id in self.sponsored_account_ids
+        return is_member and self.balances.get_amount(account_id) < self.parameters.deposit
+
     def is_deferred(self, account_id: str) -> bool:
         return self.time_ms < self._deferral_ends_ms.get(account_id, 0)
 
@@ -291,6 +301,8 @@ class LedgerState(Struct, kw_only=True):
             case events.VoucherRedeemed():
                 self.account_turn_ids.setdefault(event.account_id, ())
                 self.redeemed_serials[event.serial] = None
+                if event.is_public:
+                    self._record_sponsored_account(event)
             case events.DepositAgreed():
                 self.agreed_deposits[event.account_id] = event.max_deposit
             case events.TicketIssued():
@@ -322,6 +334,8 @@ class LedgerState(Struct, kw_only=True):
                 self._change_payout_hold(event.is_held)
             case events.SecretRotated():
                 self.secret_data_hashes.append(event.secret_data_hash)
+            case events.EnrollmentChanged():
+                self.enrollment = event.enrollment
             case events.MirrorsChanged():
                 self.mirror_urls = event.urls
             case events.VersionsArchived():
@@ -372,6 +386,11 @@ class LedgerState(Struct, kw_only=True):
                 self._record_refusal(event)
             case _:
                 assert_never(event)
+
+    def _record_sponsored_account(self, event: events.VoucherRedeemed) -> None:
+        self.sponsored_account_ids[event.account_id] = None
+        self.sponsored_times_ms.append(self.time_ms)
+        self.sponsored_counts[event.serial] = self.sponsored_counts.get(event.serial, 0) + 1
 
     def _activate_rules(self, rules_version: int) -> None:
         self.rules_version = rules_version

@@ -54,6 +54,7 @@ from mirelay.protocol.commands import (
     OperatorRequest,
     RevertVersion,
     RotateSecret,
+    SetEnrollment,
     SetExcluded,
     SetMirrors,
     SetPaused,
@@ -61,6 +62,7 @@ from mirelay.protocol.commands import (
     Voucher,
 )
 from mirelay.protocol.config_files import ConfigError, check_keys, load_config
+from mirelay.protocol.enrollment import Enrollment, Sponsorship
 from mirelay.protocol.network import Member, Parameters, RecipeRecord
 from mirelay.protocol.records import Archive, Receipt
 from mirelay.protocol.rules_versions import (
@@ -336,6 +338,14 @@ class Operator:
         async with self.connect() as client:
             await require_restorable_weights(client, version - 1)
         return await self._submit_request(RevertVersion(version, explanation))
+
+    def create_sponsorship(self, amount: int, max_count: int, max_hourly_count: int) -> Sponsorship:
+        voucher = Voucher(amount, is_sponsored=True, is_public=True)
+        token = VoucherToken.create(self.key, self.invite.network_id, voucher)
+        return Sponsorship(token.voucher, token.redemption_seed or "", max_count, max_hourly_count)
+
+    async def set_enrollment(self, enrollment: Enrollment) -> Receipt:
+        return await self._submit_request(SetEnrollment(enrollment))
 
     async def set_mirrors(self, urls: tuple[str, ...]) -> Receipt:
         return await self._submit_request(SetMirrors(urls))

@@ -7,6 +7,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
+from mirelay.protocol.enrollment import Enrollment
 from mirelay.protocol.network import MIN_CLIENT_VERSION, Genesis, Member, Parameters, RecipeRecord
 from mirelay.protocol.reasons import EXACT_FINDING_CODES, Reason, Reasons
 from mirelay.protocol.records import Archive, Evaluation
@@ -41,6 +42,7 @@ class Voucher(Message, frozen=True):
     is_sponsored: bool = False  # Sponsored credits can never be withdrawn.
     serial: Identifier = msgspec.field(default_factory=_create_nonce)
     redemption_key: PublicKey | None = None  # None in vouchers of format 1.
+    is_public: bool | msgspec.UnsetType = msgspec.UNSET  # Valid only as the current `Sponsorship`.
 
 
 class _Request(Message, frozen=True, kw_only=True):
@@ -272,6 +274,12 @@ class SetMirrors(_Request, frozen=True, tag="set_mirrors"):
     urls: Annotated[tuple[MirrorUrl, ...], Meta(max_length=MAX_MIRROR_COUNT)]
 
 
+class SetEnrollment(_Request, frozen=True, tag="set_enrollment"):
+    """Another voucher revokes the previous one, and starts a new count."""
+
+    enrollment: Enrollment
+
+
 class ArchiveVersions(_Request, frozen=True, tag="archive_versions"):
     """The operator has verified the archive's copies from `first_verified_version` on."""
 
@@ -311,6 +319,7 @@ OperatorRequest = (
     | CloseNetwork
     | RotateSecret
     | SetMirrors
+    | SetEnrollment
     | ArchiveVersions
     | AcceptRestore
 )

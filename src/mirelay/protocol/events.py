@@ -7,6 +7,7 @@ from typing import Literal
 
 from msgspec import UNSET, UnsetType
 
+from mirelay.protocol.enrollment import Enrollment
 from mirelay.protocol.errors import ErrorCode
 from mirelay.protocol.network import Genesis, Member, Parameters, RecipeRecord
 from mirelay.protocol.reasons import Reason, Reasons, describe_reasons
@@ -107,6 +108,10 @@ class MirrorsChanged(Message, frozen=True, tag="mirrors_changed"):
     urls: tuple[str, ...]
 
 
+class EnrollmentChanged(Message, frozen=True, tag="enrollment_changed"):
+    enrollment: Enrollment
+
+
 class VersionsArchived(Message, frozen=True, tag="versions_archived"):
     archive: Archive
 
@@ -120,6 +125,7 @@ class Transfer(Message, frozen=True, tag="transfer"):
 class VoucherRedeemed(Message, frozen=True, tag="voucher_redeemed"):
     account_id: str
     serial: str
+    is_public: bool | UnsetType = UNSET
 
 
 class CreditsWithdrawn(Message, frozen=True, tag="credits_withdrawn"):
@@ -273,6 +279,7 @@ Event = (
     | DepositAgreed
     | SecretRotated
     | MirrorsChanged
+    | EnrollmentChanged
     | VersionsArchived
     | Transfer
     | VoucherRedeemed

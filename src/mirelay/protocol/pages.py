@@ -1,5 +1,6 @@
 """The bodies of `GET /v1/pages/...`: what one page of the dashboard adds to the overview."""
 
+from mirelay.protocol.enrollment import Enrollment
 from mirelay.protocol.overview import WaitEstimate
 from mirelay.protocol.receipts import Statement, TurnReceipt
 from mirelay.protocol.records import Revert, Ticket, Turn, Version
@@ -33,6 +34,9 @@ class NetworkPage(Message, frozen=True):
     reverts: tuple[Revert, ...]  # The newest `ROWS_PER_PAGE`, newest first.
     exclusion_count: int
     exclusions: tuple[Exclusion, ...]  # Any `ROWS_PER_PAGE`.
+    link: str = ""
+    enrollment: Enrollment = Enrollment()
+    sponsored_deposit_count: int = 0  # That remain.
 
 
 class TurnPage(Message, frozen=True):

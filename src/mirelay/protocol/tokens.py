@@ -40,7 +40,7 @@ def encode_voucher(voucher: VoucherToken) -> str:
 
 
 def decode_voucher(text: str) -> VoucherToken:
-    if _remove_formatting(text).startswith(_KEYLESS_VOUCHER_PREFIX):
+    if remove_formatting(text).startswith(_KEYLESS_VOUCHER_PREFIX):
         voucher = _decode_token(_KEYLESS_VOUCHER_PREFIX, text, SIGNED_MESSAGE_DECODER)
         return VoucherToken(voucher, None)
     return _decode_token(_VOUCHER_PREFIX, text, msgspec.json.Decoder(VoucherToken))
@@ -50,13 +50,13 @@ def _encode_token(prefix: str, message: Message) -> str:
     return prefix + base64.urlsafe_b64encode(encode_canonical_json(message)).decode().rstrip("=")
 
 
-def _remove_formatting(text: str) -> str:
+def remove_formatting(text: str) -> str:
     """Mail programs wrap long lines, mark replies with ">" and enclose links in angle brackets."""
     return re.sub(r"[\s<>]", "", text)
 
 
 def _decode_token(prefix: str, text: str, decoder: msgspec.json.Decoder[T]) -> T:
-    token = _remove_formatting(text)
+    token = remove_formatting(text)
     if not token.startswith(prefix):
         raise TokenError(f"Expected text that starts with {prefix!r}, got {token[:20]!r}.")
     try:

@@ -9,6 +9,7 @@ from mirelay.consensus.node import RaftNode
 from mirelay.ledger.decisions import decide_command
 from mirelay.ledger.machine import Ledger
 from mirelay.ledger.rules.deadlines import has_expired_deadline
+from mirelay.ledger.rules.sponsorship import compute_next_redemption_ms
 from mirelay.protocol import events, rules_versions
 from mirelay.protocol.commands import (
     REQUEST_DECODER,
@@ -331,6 +332,8 @@ class Proposer:
 
     def _is_tick_due(self) -> bool:
         state, time_ms = (self._fork or self._ledger).state, self._clock.time_ms
+        if state.time_ms < compute_next_redemption_ms(state) <= time_ms:
+            return True
         term_ms = max(time_ms - self._start_ms, _MIN_TERM_DURATION_MS)
         interval_ms = min(state.parameters.window_ms, term_ms) // _TICKS_PER_WINDOW
         is_stale = time_ms - state.time_ms > interval_ms

@@ -36,6 +36,7 @@ class CallList:
         self._calls: dict[str, _Call] = {}  # In the order of the calls.
         # These two are as of the last update.
         self._skipped_count = self._preferred_count = 0
+        self._was_call_sponsored = False
         self._drawn_ms = -_DRAW_INTERVAL_MS
 
     def __contains__(self, account_id: str) -> bool:
@@ -168,5 +169,15 @@ class CallList:
                 break
         if not (candidates or self._state.pending_turns or len(self._calls) > self._skipped_count):
             candidates = uncalled_ids
-        for account_id in self._random.sample(candidates, min(missing_count, len(candidates))):
-            self._calls[account_id] = _Call(time_ms)
+        count = DRAW_SIZE // 2 + self._skipped_count
+        if sponsored_ids := self._presence.list_sponsored_accounts(count, time_ms):
+            candidates = [item for item in candidates if not self._state.is_sponsored(item)]
+        funded, sponsored = (
+            self._random.sample(items, min(missing_count, len(items)))
+            for items in (candidates, [item for item in sponsored_ids if item not in self._calls])
+        )
+        # Anyone can create sponsored accounts, so they get only every other call.
+        for _ in range(min(missing_count, len(funded) + len(sponsored))):
+            is_sponsored = bool(sponsored) and not (funded and self._was_call_sponsored)
+            self._calls[(sponsored if is_sponsored else funded).pop(0)] = _Call(time_ms)
+            self._was_call_sponsored = is_sponsored

@@ -13,6 +13,8 @@ from mirelay.protocol.errors import ErrorCode, RequestError
 _RECENT_TURN_COUNT = 16
 # Added to the number of a deferred ticket, which ranks it behind all others.
 _DEFERRAL_OFFSET = 2**48
+# Likewise for a sponsored account. Those form a second queue, which gets every other call.
+_SPONSORED_OFFSET = 2**47
 _MAX_FAILURE_COUNT = 6
 # A longer lease protects turns, but must not keep absent devices in the queue.
 _MAX_PRESENCE_TIMEOUT_MS = 120_000
@@ -138,12 +140,34 @@ class PresenceTable:
         """Return the number that orders the account in the queue, or None without a ticket."""
         if (ticket := self._state.tickets.get(account_id)) is None:
             return None
-        return ticket.number + (_DEFERRAL_OFFSET if self.is_deferred(account_id) else 0)
+        if self.is_deferred(account_id):
+            return ticket.number + _DEFERRAL_OFFSET
+        return ticket.number + _SPONSORED_OFFSET * self._state.is_sponsored(account_id)
 
     def get_position(self, rank_number: int, time_ms: int) -> int:
         """Return the number of more senior online tickets, as of their last polls."""
         self._remove_offline_accounts(time_ms)
+        position = self._count_ranks_below(rank_number)
+        funded_count = self._count_ranks_below(_SPONSORED_OFFSET)
+        if rank_number < _SPONSORED_OFFSET:
+            sponsored_count = self._count_ranks_below(_DEFERRAL_OFFSET) - funded_count
+            return position + min(position, sponsored_count)
+        if rank_number < _DEFERRAL_OFFSET:
+            return min(position, 2 * (position - funded_count))
+        return position
+
+    def _count_ranks_below(self, rank_number: int) -> int:
         return bisect.bisect_left(self._ranking, (rank_number, ""))
+
+    def list_sponsored_accounts(self, count: int, time_ms: int) -> list[str]:
+        """Return up to `count` senior accounts of the sponsored queue."""
+        start, stop = map(self._count_ranks_below, (_SPONSORED_OFFSET, _DEFERRAL_OFFSET))
+        return [
+            account_id
+            for number, account_id in self._ranking[start : min(start + count, stop)]
+            if number == self.find_rank_number(account_id)
+            and self.find_online_device(account_id, time_ms)
+        ]
 
     def list_senior_accounts(self, count: int, time_ms: int) -> list[str]:
         """Return up to `count` online accounts with the lowest ticket numbers, in that order."""
@@ -173,7 +197,9 @@ class PresenceTable:
         front_poll_ms = parameters.turn_duration_ms // 4 + self._timeout_ms
         if self._front_number is None or elapsed_ms >= front_poll_ms:
             return seniors
-        front = [item for item in seniors if item[0] <= self._front_number + count]
+        front = [
+            item for item in seniors if item[0] & ~_SPONSORED_OFFSET <= self._front_number + count
+        ]
         if elapsed_ms < parameters.heartbeat_interval_ms:
             return [item for item in front if self._devices[item[1]].claims_call]
         return front if front or elapsed_ms < self._timeout_ms else seniors

@@ -7,6 +7,7 @@ from pathlib import Path
 import click
 
 from mirelay.cli.client_options import check_output_path
+from mirelay.cli.network.link import publish_link
 from mirelay.cli.network.options import (
     POSITIVE_INTEGER,
     Output,
@@ -123,4 +124,4 @@ async def write_payouts(
     return export, lines
 
 
-COMMANDS = (issue_vouchers, fund_pool, write_payouts)
+COMMANDS = (publish_link, issue_vouchers, fund_pool, write_payouts)

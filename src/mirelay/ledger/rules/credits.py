@@ -2,6 +2,7 @@
 
 from mirelay.ledger import books
 from mirelay.ledger.rules.eligibility import require_open_network
+from mirelay.ledger.rules.sponsorship import require_sponsorship
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol import commands, events
 from mirelay.protocol.errors import ErrorCode, RequestError
@@ -19,13 +20,16 @@ def redeem_voucher(
             f"The voucher's signer {request.voucher.signer} is not this network's operator.",
         )
     voucher = verify_redemption(request, state.network_id, account_id)
-    if voucher.serial in state.redeemed_serials:
+    if voucher.is_public:
+        require_sponsorship(state, account_id, request.voucher)
+    elif voucher.serial in state.redeemed_serials:
         raise RequestError(
             ErrorCode.VOUCHER_REDEEMED, f"Voucher {voucher.serial} was already redeemed."
         )
-    destination = books.get_sponsored_account(account_id) if voucher.is_sponsored else account_id
+    is_sponsored = voucher.is_sponsored or voucher.is_public
+    destination = books.get_sponsored_account(account_id) if is_sponsored else account_id
     return [
-        events.VoucherRedeemed(account_id, voucher.serial),
+        events.VoucherRedeemed(account_id, voucher.serial, voucher.is_public),
         _create_funding(state, destination, voucher.amount),
     ]
 

@@ -8,6 +8,7 @@ from aiohttp import web
 from mirelay.ledger import pages
 from mirelay.ledger.statement import create_statement
 from mirelay.protocol.pages import ROWS_PER_PAGE, SHORT_ID_LENGTH, AccountPage, QueuePosition
+from mirelay.protocol.tokens import encode_invite
 from mirelay.protocol.types import HASH_PATTERN, MAX_INTEGER
 from mirelay.replica.core import ReplicaCore
 from mirelay.replica.routes.dashboard import DashboardApi
@@ -31,6 +32,7 @@ class PageApi:
         """No path starts with /v1/accounts, because workers cache those by ledger index."""
         prefix_pattern = f"[0-9a-f]{{{SHORT_ID_LENGTH},64}}"
         return [
+            web.get("/v1/invite", self.get_invite),
             web.get("/v1/pages/network", self.get_network_page),
             web.get("/v1/pages/turns", self.get_turn_list),
             web.get("/v1/pages/turns/{id}", self.get_turn_page),
@@ -39,6 +41,10 @@ class PageApi:
             web.get(f"/v1/pages/matches/{{prefix:{prefix_pattern}}}", self.get_matches),
             web.get(f"/v1/queue/{{id:{HASH_PATTERN}}}", self.get_position),
         ]
+
+    async def get_invite(self, request: web.Request) -> web.Response:
+        invite = pages.create_invite(self._core.get_ledger().state, self._ca_pem)
+        return web.Response(text=encode_invite(invite))
 
     async def get_network_page(self, request: web.Request) -> web.Response:
         state = self._core.get_ledger().state

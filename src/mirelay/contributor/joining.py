@@ -1,0 +1,31 @@
+"""Joins a network by its link, and takes a sponsored deposit if the operator offers one."""
+
+import secrets
+
+from msgspec.structs import replace
+
+from mirelay.client.links import resolve_link
+from mirelay.contributor.account import AccountStatus, fetch_account_status, join_network
+from mirelay.contributor.state import StateDirectory
+from mirelay.protocol.links import Link
+from mirelay.protocol.vouchers import VoucherToken
+
+
+async def join_by_link(
+    directory: StateDirectory, link: Link, voucher: VoucherToken | None
+) -> AccountStatus:
+    """Repeating the call is harmless."""
+    status = await join_network(directory, await resolve_link(link), voucher)
+    if status.account.total_balance or status.account.turn_ids:
+        return status
+    async with directory.create_client() as client:
+        if (sponsorship := (await client.get_network_page()).enrollment.sponsorship) is None:
+            return status
+        client.retry_policy.is_contributor = True
+        token = VoucherToken(sponsorship.voucher, sponsorship.redemption_seed)
+        # A refusal for the hourly limit would be final for a request with the same nonce.
+        request = replace(
+            token.create_request(status.account.account_id), nonce=secrets.token_hex()
+        )
+        await client.submit_request(directory.load_key(), request)
+    return await fetch_account_status(directory)

@@ -1,0 +1,68 @@
+"""`mirelay network link` and `mirelay join LINK`."""
+
+import json
+
+from mirelay.contributor.joining import join_by_link
+from mirelay.contributor.state import StateDirectory
+from mirelay.protocol.enrollment import Enrollment
+from mirelay.protocol.links import decode_link
+from mirelay.protocol.network import Role
+from tests.contributor.network import run_network
+from tests.support.commands import run_mirelay_process
+
+
+async def run_json(*arguments):
+    exit_code, output, errors = await run_mirelay_process(*arguments, "--json")
+    assert exit_code == 0, errors
+    return json.loads(output)
+
+
+async def read_error(*arguments):
+    exit_code, output, errors = await run_mirelay_process(*arguments)
+    assert (exit_code, output) == (1, ""), errors
+    return errors
+
+
+from tests.support.waiting import wait_until
+
+
+async def test_link_funds_newcomers_within_its_limits_also_without_its_first_replica(
+    start_network, tmp_path
+):
+    network = await start_network(3)
+    command = "network", "link", "--directory", network.cluster.layout.directory
+
+    options = "--credit-value", "0.01 eur", "--install-source", "https://host.invalid/a.whl"
+    link = (await run_json(*command, "--sponsor", 3, "--per-hour", 1, *options))["link"]
+    network.cluster.kill_node(Role.REPLICA, 0)
+    first, second = (("join", link, "--directory", tmp_path / name) for name in "ab")
+    for _ in range(2):
+        account = (await run_json(*first))["account"]
+        assert (account["balance"], account["sponsored_balance"]) == (0, 400)
+    assert (await run_json(*command))["sponsored_deposit_count"] == 2
+    assert "available within 60 minutes" in await read_error(*second)
+    await run_json(*command, "--sponsor", 0)
+    assert (await run_json(*second))["account"]["sponsored_balance"] == 0
+    await run_json(*command, "--sponsor", 1)
+    assert (await run_json(*second))["account"]["sponsored_balance"] == 400
+    altered = "join", link[:-32] + 32 * "a", "--directory", tmp_path / "c"
+    assert "serves another network" in await read_error(*altered)
+    assert not (tmp_path / "c" / "invite.json").exists()
+    await network.synchronize()
+    enrollment = (await network.client.get_network_page()).enrollment
+    assert (enrollment.credit_value.micros, enrollment.credit_value.currency) == (10_000, "EUR")
+    await network.audit_ledger()
+
+
+async def test_hourly_limit_ends_on_an_idle_ledger(tmp_path, monkeypatch):
+    monkeypatch.setattr("mirelay.ledger.rules.sponsorship._HOUR_MS", 1000)
+    async with run_network(tmp_path, has_validator=False) as network:
+        sponsorship = network.operator.create_sponsorship(400, 2, 1)
+        await network.operator.set_enrollment(Enrollment(sponsorship=sponsorship))
+        link = decode_link((await network.client.get_network_page()).link)
+        await join_by_link(StateDirectory(tmp_path / "a"), link, None)
+        entries = await network.client.get_ledger(1)
+        end_ms = max(entry.time_ms for entry in entries if entry.events) + 1000
+        await wait_until(network.client.get_status, lambda status: status.time_ms >= end_ms)
+        status = await join_by_link(StateDirectory(tmp_path / "b"), link, None)
+        assert status.account.sponsored_balance == 400

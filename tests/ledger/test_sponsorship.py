@@ -1,0 +1,51 @@
+"""The limits of the public voucher."""
+
+from mirelay.protocol import commands
+from mirelay.protocol.enrollment import Enrollment, Sponsorship
+from mirelay.protocol.errors import ErrorCode
+from mirelay.protocol.vouchers import VoucherToken
+from tests.ledger.driver import DEPOSIT, OPERATOR, create_key, get_refusal_code
+
+HOUR_MS = 3_600_000
+
+
+def publish_voucher(driver, max_count, max_hourly_count):
+    voucher = commands.Voucher(DEPOSIT, serial=str(driver.state.index), is_public=True)
+    token = VoucherToken.create(OPERATOR, driver.state.network_id, voucher)
+    sponsorship = Sponsorship(token.voucher, token.redemption_seed, max_count, max_hourly_count)
+    driver.send(OPERATOR, commands.SetEnrollment(Enrollment(sponsorship=sponsorship)))
+    return token
+
+
+def count_redemptions(driver, token, names):
+    """All accounts redeem in one entry."""
+    funded, keys = driver.get_books().funded, map(create_key, names)
+    driver.apply(*(driver.sign(key, token.create_request(key.public_key)) for key in keys))
+    return (driver.get_books().funded - funded) // DEPOSIT
+
+
+def test_voucher_is_limited_by_account_by_hour_and_in_total(driver):
+    token = publish_voucher(driver, 5, 3)
+    assert count_redemptions(driver, token, "aa") == 1
+    assert count_redemptions(driver, token, "bcde") == 2
+    driver.advance_time(HOUR_MS - 1)
+    assert count_redemptions(driver, token, "d") == 0
+    driver.advance_time(1)
+    assert count_redemptions(driver, token, "adefg") == 2
+    driver.advance_time(HOUR_MS)
+    assert count_redemptions(driver, token, "g") == 0
+
+
+def test_replaced_or_revoked_voucher_is_refused(driver):
+    first, second = (publish_voucher(driver, 5, 5) for _ in range(2))
+    assert [count_redemptions(driver, token, "a") for token in (first, second)] == [0, 1]
+    driver.send(OPERATOR, commands.SetEnrollment(Enrollment()))
+    assert count_redemptions(driver, second, "b") == 0
+
+
+def test_deposit_pays_for_a_turn_but_for_no_withdrawal_or_bond(driver):
+    count_redemptions(driver, publish_voucher(driver, 1, 1), "a")
+    key, turn_id = create_key("a"), driver.complete_turn()
+    for request in (commands.WithdrawCredits(1, ""), commands.OpenChallenge(turn_id, DEPOSIT)):
+        assert get_refusal_code(driver.send(key, request)) is ErrorCode.INSUFFICIENT_FUNDS
+    assert driver.complete_turn(key) == turn_id + 1
