@@ -9,6 +9,7 @@ from mirelay.protocol.links import decode_link
 from mirelay.protocol.network import Role
 from tests.contributor.network import run_network
 from tests.support.commands import run_mirelay_process
+from tests.support.waiting import wait_until
 
 
 async def run_json(*arguments):
@@ -21,9 +22,6 @@ async def read_error(*arguments):
     exit_code, output, errors = await run_mirelay_process(*arguments)
     assert (exit_code, output) == (1, ""), errors
     return errors
-
-
-from tests.support.waiting import wait_until
 
 
 async def test_link_funds_newcomers_within_its_limits_also_without_its_first_replica(
