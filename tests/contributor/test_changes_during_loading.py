@@ -43,6 +43,8 @@ def create_worker(tmp_path, monkeypatch):
         client.get_genesis.return_value.task = SimpleNamespace(
             name=task_name, options_json=options_json, processor=UNSET
         )
+        client.get_genesis.return_value.frozen_blobs = UNSET
+        client.get_steering.return_value.metric = None
         (directory := tmp_path / "data").mkdir()
         paths = [write_file(directory, task_name, seed) for seed in range(4)]
         device = SimpleNamespace(directory=StateDirectory(tmp_path))

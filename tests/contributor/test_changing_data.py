@@ -34,7 +34,8 @@ def create_worker(tmp_path, monkeypatch):
     client = AsyncMock()
     options_json = json.dumps({"preset": "micro", "class_names": ["cat", "dog", "trash"]})
     task = SimpleNamespace(name="photo-classes", options_json=options_json, processor=UNSET)
-    client.get_genesis.return_value = SimpleNamespace(task=task)
+    client.get_genesis.return_value = SimpleNamespace(task=task, frozen_blobs=UNSET)
+    client.get_steering.return_value.metric = None
     device = SimpleNamespace(directory=StateDirectory(tmp_path))
     return lambda root: Worker(client, device, WorkOptions(data_path=root))
 

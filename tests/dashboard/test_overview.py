@@ -11,6 +11,7 @@ from mirelay.protocol import commands
 from mirelay.protocol.evaluations import create_evaluation, is_evaluated_version
 from mirelay.protocol.records import Evaluation
 from tests.ledger.driver import OPERATOR, LedgerDriver
+from tests.support.findings import HARM
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -29,6 +30,8 @@ def test_losses_follow_the_lineage_through_reverts_and_overturned_turns(seed):
             turn_id = generator.choice(lineage).turn_id
             challenge_id = driver.start_challenge(turn_id, driver.add_account())
             driver.report_challenge(challenge_id, is_upheld=True)
+            if state.pending_undos:
+                driver.report_undo(finding=HARM)
         lineage = list(iterate_lineage(state.versions.__getitem__, state.head.version))[-2::-1]
         overview = create_ledger_overview(state, index)
         assert overview == create_ledger_overview(state, LineageIndex())

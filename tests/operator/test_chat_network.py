@@ -3,14 +3,17 @@
 import asyncio
 import contextlib
 import shutil
+import sys
 
+import aiohttp
 from msgspec.structs import replace
 
 from mirelay.cli.indexing import index_with_progress
-from mirelay.operator.staged_inputs import stage_inputs
+from mirelay.contributor.review.session import PAGE_SIZE
+from mirelay.operator.genesis.staging import stage_inputs
 from mirelay.protocol.tokens import encode_invite
 from tests.contributor.network import run_network
-from tests.contributor.scripted import ScriptedOptions
+from tests.contributor.scripted import ScriptedContributor, ScriptedOptions
 from tests.support.commands import run_mirelay_json
 from tests.tasks.backbone_models import import_library
 from tests.tasks.sequence_models import (
@@ -23,6 +26,45 @@ from tests.tasks.sequence_models import (
 
 def write_numbers(path, numbers):
     return write_records(path, *(create_conversation(str(item), f"{item:o}") for item in numbers))
+
+
+@contextlib.asynccontextmanager
+async def run_review(state, data_path):
+    """Yield a client for the address that the command prints."""
+    arguments = "-m", "mirelay", "review", data_path, "--no-browser", "--directory", state.path
+    process = await asyncio.create_subprocess_exec(
+        sys.executable, *arguments, stdout=asyncio.subprocess.PIPE
+    )
+    try:
+        url = (await process.stdout.readline()).split()[1].decode()
+        async with aiohttp.ClientSession(url, raise_for_status=True) as client:
+            yield client
+    finally:
+        process.terminate()
+        await process.communicate()
+
+
+async def check_exclusion_during_turn(network, data_path):
+    """The same process withdraws from that turn, and takes the next one without the examples."""
+    state = await network.create_account("other")
+    options = ScriptedOptions(data_path=write_numbers(data_path, range(3, 4096, 16)))
+
+    class ReviewingContributor(ScriptedContributor):
+        async def submit_result(self, turn, result):
+            if turn.turn_id == 2:
+                items = (await (await review.post("items", json={})).json())["items"]
+                await review.post(
+                    "decisions", json={"excluded_keys": [item["key"] for item in items]}
+                )
+            else:
+                assert len(self.trainer.dataset) == 256 - PAGE_SIZE
+            await super().submit_result(turn, result)
+
+    async with run_review(state, data_path) as review:
+        await network.contribute(state, options, ReviewingContributor, turn_count=2)
+    withdrawn, submitted = [await network.wait_for_turn(turn_id) for turn_id in (2, 3)]
+    assert (withdrawn.submission, withdrawn.settlement.outcome) == (None, "abandoned")
+    assert submitted.submission is not None
 
 
 async def test_tokenizer_reaches_contributor_validator_and_export(tmp_path, monkeypatch, capsys):
@@ -70,6 +112,7 @@ async def test_tokenizer_reaches_contributor_validator_and_export(tmp_path, monk
                 "--invite",
                 encode_invite(network.operator.invite),
             )
+            await check_exclusion_during_turn(network, tmp_path / "other.jsonl")
     generator = import_library("transformers").pipeline("text-generation", str(tmp_path / "export"))
     assert generator.tokenizer.chat_template == TEMPLATE
     (output,) = generator(

@@ -16,7 +16,7 @@ from mirelay.storage.files import write_file_atomically
 from mirelay.tasks.photos.options import PHOTO_OPTION_TYPES
 from mirelay.tasks.pretrained.extras import require_extras
 from mirelay.tasks.registry import TEXT_TASK_NAME
-from mirelay.tasks.sequences.options import SEQUENCE_SUFFIXES, ChatOptions, SpeechOptions
+from mirelay.tasks.sequences.options import SEQUENCE_SUFFIXES
 from mirelay.tasks.task import TaskError, parse_options
 
 if TYPE_CHECKING:
@@ -75,17 +75,12 @@ def index_with_progress(
 
 def _report_sequences(task_name: str, options: Mapping[str, Any], path: Path) -> None:
     # Imported here, because they import NumPy.
-    from mirelay.tasks.chat.reader import ChatReader
     from mirelay.tasks.sequences.examples import is_pack
-    from mirelay.tasks.speech.reader import SpeechReader
+    from mirelay.tasks.sequences.readers import create_reader
 
     if is_pack(path):
         return
-    reader = (
-        ChatReader(parse_options(task_name, options, ChatOptions))
-        if task_name == "chat"
-        else SpeechReader(parse_options(task_name, options, SpeechOptions))
-    )
+    reader = create_reader(task_name, options)
     reader.read_path(path)
     click.echo(f"{format_path(path)} has {len(reader.examples):,} usable examples.", err=True)
     _report_skipped_paths(reader.skipped_items)

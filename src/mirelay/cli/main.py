@@ -24,6 +24,7 @@ _SECTIONS = {
     "Contributing": {
         "join": _Subcommand("account", "Join a network with an invite."),
         "check": _Subcommand("contributor", "Check data and hardware, at no cost."),
+        "review": _Subcommand("review", "See, exclude and label the examples that turns use."),
         "contribute": _Subcommand("contributor", "Queue for turns and train on local data."),
         "service": _Subcommand("service", "Contribute in the background."),
         "status": _Subcommand("account", "Show the balance, ticket and turns."),
@@ -33,7 +34,7 @@ _SECTIONS = {
         "challenge": _Subcommand("challenge", "Dispute an accepted turn, for a bond."),
     },
     "Exporting and auditing": {
-        "model": _Subcommand("model", "Export the model."),
+        "model": _Subcommand("model", "Export or try the model."),
         "ledger": _Subcommand("ledger", "Export the ledger, and verify it offline."),
     },
     "Operating": {

@@ -2,6 +2,9 @@
 
 import asyncio
 import unicodedata
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from pathlib import Path
 
 import click
 import filelock
@@ -61,11 +64,18 @@ async def count_export_versions(client: NetworkClient, status: NetworkStatus) ->
     return recipe.count_export_versions(status.version)
 
 
+@asynccontextmanager
+async def lock_model_cache(client: NetworkClient) -> AsyncIterator[Path]:
+    """Yield a directory for downloads. A running contributor owns that of the state directory."""
+    directory = platformdirs.user_cache_path("mirelay") / "models" / client.network_id[:16]
+    async with filelock.AsyncFileLock(directory.with_suffix(".lock")):
+        yield directory
+
+
 async def _compare_versions(client: NetworkClient, user_input: str) -> Comparison:
     from mirelay.tasks.prediction import Predictor  # It loads torch.
 
-    directory = platformdirs.user_cache_path("mirelay") / "models" / client.network_id[:16]
-    async with filelock.AsyncFileLock(directory.with_suffix(".lock")):
+    async with lock_model_cache(client) as directory:
         task = await fetch_task(client, directory)
         predictor = await asyncio.to_thread(Predictor, task, user_input)
         synchronizer = WeightsSynchronizer(client, directory)

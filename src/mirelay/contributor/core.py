@@ -55,7 +55,7 @@ class ContributorCore:
         self._held_hash: str | None = None
         self._is_usage_current = False
         self._is_prepared = False
-        self._is_cache_filled = False
+        self.is_cache_filled = False
         self._has_been_ready = False
         self._unreported_ids: list[int] = []  # Of turns that have their verdict.
         self._known_turn_ids: set[int] | None = None  # None if any may be another process's.
@@ -163,9 +163,9 @@ class ContributorCore:
                 if result:
                     self._restart_poll(now_ms)
             case effects.PrepareTraining():
-                self._is_prepared, self._is_cache_filled = True, False
+                self._is_prepared, self.is_cache_filled = True, False
             case effects.FillCache():
-                self._is_cache_filled = not result
+                self.is_cache_filled = not result
             case effects.ObtainVersion():
                 self._held_version, self._held_hash = effect.version, result
                 machine = self.turn_machine
@@ -301,7 +301,7 @@ class ContributorCore:
         ):
             start_effect(effects.PrepareTraining())
         elif self._should_fill_cache and not (
-            self._is_cache_filled or self._running.has_effect(effects.ObtainVersion)
+            self.is_cache_filled or self._running.has_effect(effects.ObtainVersion)
         ):
             start_effect(effects.FillCache())
         for turn_id, release_ms in self._release_times_ms.items():

@@ -20,6 +20,7 @@ from mirelay.contributor.check.resources import require_resources
 from mirelay.contributor.core import ContributorCore
 from mirelay.contributor.effect_runner import EffectRunner
 from mirelay.contributor.pacing import TurnBudget
+from mirelay.contributor.selections import read_review_stamps
 from mirelay.contributor.state import Device
 from mirelay.contributor.submission import EncodedTurn, load_encoded_turn, save_encoded_turn
 from mirelay.contributor.tickets import agree_to_deposit, can_cover_deposit, join_queue
@@ -158,6 +159,7 @@ class Contributor(Worker):
         if self._has_failed_step and is_optional:  # Steps continue until the stop is announced.
             await asyncio.sleep(_STOP_CHECK_INTERVAL_S)
             return
+        await self.reject_excluded_examples()
         try:
             await self.run_computation(self.trainer.run_step)
             self._trained_version = version
@@ -192,6 +194,7 @@ class Contributor(Worker):
         def record_progress(stored_bytes: int) -> None:
             self.upload_progress = stored_bytes, len(segment)
 
+        await self.reject_excluded_examples(result.example_ids)
         for segment in result.segments:
             await upload_segment(
                 self.client,
@@ -203,6 +206,7 @@ class Contributor(Worker):
             )
 
     async def submit_result(self, turn: Turn, result: EncodedTurn) -> None:
+        await self.reject_excluded_examples(result.example_ids)
         request = SubmitTurn(
             turn.turn_id,
             turn.parent_version,
@@ -242,6 +246,11 @@ class Contributor(Worker):
 
     async def _poll_until_refunded(self) -> PresenceReply:
         """A raised deposit can need the credits that an earlier turn still locks."""
+        if (
+            self.core.has_frozen_layers
+            and read_review_stamps(self.device.directory) != self._review_stamps
+        ):
+            self.core.is_cache_filled = False  # `FillCache` then erases an excluded example.
         must_find_turn = self.expects_pending_turn and self.core.reply is None
         while True:
             try:

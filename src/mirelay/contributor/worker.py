@@ -21,16 +21,17 @@ from mirelay.contributor.data_stamps import read_data_stamps
 from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.following import Follower
 from mirelay.contributor.pacing import TurnBudget
-from mirelay.contributor.selections import load_selection
+from mirelay.contributor.selections import load_selection, read_review_stamps
 from mirelay.contributor.state import Device
 from mirelay.contributor.submission import SelfCheckError
 from mirelay.contributor.work import TurnTerms, WorkOptions, fetch_terms
 from mirelay.protocol.network import TaskSpecification
 from mirelay.protocol.records import Turn
 from mirelay.protocol.types import T
-from mirelay.tasks.example_ids import resolve_aliases
+from mirelay.tasks.example_ids import list_example_ids, resolve_aliases
 from mirelay.tasks.heap import use_single_arena
 from mirelay.tasks.pinning import find_trusted_task_file
+from mirelay.tasks.selection import DataSelection
 from mirelay.tasks.task import TaskError
 
 if TYPE_CHECKING:
@@ -67,6 +68,8 @@ class Worker:
         self._is_reload_unfinished = False  # The trainer's indices may then be of another dataset.
         self._has_placeholder_weights = False  # With a checkpoint, `create_model` may return any.
         self._dataset_lock = asyncio.Lock()
+        self._selection = DataSelection()
+        self._review_stamps: object = None  # For which `_selection` was loaded.
         self._copied_ids = b""  # Of the dataset's copies of used examples.
 
     async def check_options(self) -> Path | None:
@@ -104,6 +107,11 @@ class Worker:
     async def refresh_dataset(self, *, ignores_new_files: bool = False) -> None:
         """Load the dataset again if its files have changed. No session may be running."""
         trainer = self.trainer
+        selection = await self.read_selection()
+        self._is_reload_unfinished |= (
+            selection.review.excluded_ids != trainer.selection.review.excluded_ids
+        )
+        trainer.selection = selection
         stamps = await self.run_computation(trainer.read_data_stamps)
         is_current = trainer.data_stamps == stamps or (
             ignores_new_files and trainer.data_stamps < stamps
@@ -117,6 +125,24 @@ class Worker:
             await self._select_examples()
             self._is_reload_unfinished = False
 
+    async def read_selection(self) -> DataSelection:
+        """`mirelay review` can change it at any time."""
+        directory, path = self.device.directory, self.options.data_path
+        if (stamps := read_review_stamps(directory)) != self._review_stamps:
+            self._selection = await asyncio.to_thread(load_selection, directory, path)
+            self._review_stamps = stamps
+        return self._selection
+
+    async def reject_excluded_examples(self, packed_ids: bytes | None = None) -> None:
+        """Raise `SelfCheckError` if one is excluded. The default is all unused examples."""
+        if excluded_ids := (await self.read_selection()).review.excluded_ids:
+            if packed_ids is None:
+                ids = list_example_ids(self.trainer.dataset)[self.trainer.indices]
+            else:
+                ids = np.frombuffer(packed_ids, "<u8")
+            if np.isin(np.frombuffer(b"".join(excluded_ids), "<u8"), ids).any():
+                raise SelfCheckError("You have excluded one of its examples.")
+
     @functools.cached_property
     def _cache_filler(self) -> CacheFiller:
         from mirelay.contributor.cache_filling import CacheFiller
@@ -126,7 +152,10 @@ class Worker:
     async def cache_next_batch(self, weights: Weights, step_count: int) -> bool:
         """Return whether more examples of the next turn's first `step_count` steps remain."""
         async with self._dataset_lock:
-            trainer = self.trainer
+            trainer, review = self.trainer, (await self.read_selection()).review
+            if review.excluded_ids - trainer.selection.review.excluded_ids:
+                await self.clear_cache()  # The next preparation or turn loads the dataset again.
+                return False
             indices = trainer.indices[: step_count * trainer.recipe.batch_size]
             return not self._is_reload_unfinished and await self.run_computation(
                 lambda: self._cache_filler.cache_next_batch(weights, trainer.dataset, indices)

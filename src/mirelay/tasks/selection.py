@@ -14,6 +14,50 @@ from mirelay.tasks.photos.decoding import CLASS_PREFIX, SkipReason
 from mirelay.tasks.photos.options import normalize_class_name
 from mirelay.tasks.private_names import find_private_terms
 
+EXAMPLE_ID_BYTES = 8
+
+
+class Exclusion(msgspec.Struct, frozen=True):
+    path: bytes
+    ids: frozenset[bytes]  # Of its examples, which stay excluded under any other path.
+
+
+class Label(msgspec.Struct, frozen=True, array_like=True):
+    class_name: str
+    stamp: str  # Another photo at the same path has no label.
+
+
+def create_label(class_name: str, file_stamp: str) -> Label:
+    """Omit the change time, which a backup or a new permission changes too."""
+    return Label(class_name, file_stamp.rpartition(" ")[0])
+
+
+class Review(msgspec.Struct, frozen=True, dict=True):
+    """The decisions from `mirelay review`."""
+
+    exclusions: tuple[Exclusion, ...] = ()
+    labels: dict[bytes, Label] = msgspec.field(default_factory=dict)  # By path.
+    other_excluded_ids: frozenset[bytes] = frozenset()  # From the reviews of other data paths.
+
+    @functools.cached_property
+    def excluded_paths(self) -> frozenset[bytes]:
+        return frozenset(item.path for item in self.exclusions)
+
+    @functools.cached_property
+    def excluded_ids(self) -> frozenset[bytes]:
+        return self.other_excluded_ids.union(*(item.ids for item in self.exclusions))
+
+    def is_excluded(self, digest: object) -> bool:
+        return isinstance(digest, bytes) and digest[:EXAMPLE_ID_BYTES] in self.excluded_ids
+
+    def find_class_name(self, path: bytes, file_stamp: str) -> str:
+        label = self.labels.get(path)
+        return (
+            label.class_name
+            if label and label == create_label(label.class_name, file_stamp)
+            else ""
+        )
+
 
 class DataSelection(msgspec.Struct, frozen=True, kw_only=True):
     """Paths are relative to the data directory, with `/`. That directory itself is `b""`.
@@ -24,6 +68,7 @@ class DataSelection(msgspec.Struct, frozen=True, kw_only=True):
     include_patterns: frozenset[bytes] = frozenset()  # If there is one, a file must match one.
     exclude_patterns: frozenset[bytes] = frozenset()
     confirmed_directories: frozenset[bytes] | None = None  # None if the user was never asked.
+    review: Review = msgspec.field(default_factory=Review)
 
     @contextmanager
     def activate(self) -> Iterator[None]:
@@ -40,7 +85,7 @@ class DataSelection(msgspec.Struct, frozen=True, kw_only=True):
             return reason
         if self.include_patterns and not matches_any_pattern(path, self.include_patterns):
             return SkipReason.NOT_INCLUDED
-        confirmed = self.confirmed_directories
+        confirmed = None if path in self.review.labels else self.confirmed_directories
         if confirmed is not None and get_parent_path(path) not in confirmed:
             return SkipReason.UNCONFIRMED
         return None
@@ -49,12 +94,24 @@ class DataSelection(msgspec.Struct, frozen=True, kw_only=True):
         """These rules also apply to a link's target, whose `path` may start with `..`."""
         if matches_any_pattern(path, self.exclude_patterns):
             return SkipReason.EXCLUDED
+        if not self.review.excluded_paths.isdisjoint(_iterate_ancestors(path)):
+            return SkipReason.REVIEWED
         if _collect_allowed_terms(root.name, self.include_patterns, path, is_directory) is None:
             return SkipReason.PRIVATE_NAME
         return None
 
 
 active_selection = ContextVar[DataSelection]("active_selection")
+
+
+def get_active_review() -> Review:
+    return active_selection.get(DataSelection()).review
+
+
+def _iterate_ancestors(path: bytes) -> Iterator[bytes]:
+    while path:
+        yield path
+        path = get_parent_path(path)
 
 
 def get_parent_path(path: bytes) -> bytes:

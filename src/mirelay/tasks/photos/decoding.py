@@ -86,6 +86,8 @@ class SkipReason(enum.StrEnum):
         "`--include '*' --include NAME` adds one"
     )
     EXCLUDED = "matches --exclude"
+    REVIEWED = "excluded in `mirelay review`"
+    UNLABELLED = "has no class; `mirelay review` labels photos"
     NOT_INCLUDED = "matches no --include"
     UNCONFIRMED = "its directory is not confirmed; run `mirelay check DATA` on a terminal"
     EMPTY = "empty"
@@ -96,7 +98,7 @@ class SkipReason(enum.StrEnum):
     NO_HEIC_DECODER = "HEIC, which needs `pip install pillow-heif`"
     CACHE_FULL = "beyond the size limit of the index"
     DIRECTORY_LINK = "a link to a directory, which is not followed"
-    UNKNOWN_CLASS = "not one of the network's class directories"
+    UNKNOWN_CLASS = "not one of the network's class directories; `mirelay review` labels photos"
     EXCLUDED_CLASS = (
         "named or marked like trash, a private album or a cache; if it really holds that class, "
         f"put `{CLASS_PREFIX}` before its name"

@@ -26,6 +26,7 @@ from mirelay.tasks.photos.identity import compute_content_hash
 from mirelay.tasks.photos.options import PhotoOptions
 from mirelay.tasks.photos.scanning import PhotoFile, Scan, SkippedPath, scan_directory
 from mirelay.tasks.photos.similarity import compute_signature, find_originals
+from mirelay.tasks.selection import Review, get_active_review
 from mirelay.tasks.task import TaskError
 from mirelay.weights.parallel import get_core_count
 
@@ -35,11 +36,15 @@ _MAX_THREAD_COUNT = 8
 _FILES_PER_COMMIT = 128  # An interruption loses at most this many files.
 
 # These can end without a change to the file, so every update tries the file again.
-_TEMPORARY_REASONS = (SkipReason.UNREADABLE, SkipReason.NO_HEIC_DECODER)
+_TEMPORARY_REASONS = (SkipReason.UNREADABLE, SkipReason.NO_HEIC_DECODER, SkipReason.REVIEWED)
 
 
 _PhotoKey = tuple[bytes, bytes]  # The hashes of the thumbnail and of the content.
 IndexProgress = Callable[[int, int], None]  # Receives the finished and the total file count.
+
+
+class EmptyIndexError(TaskError):
+    """A directory has no usable photo."""
 
 
 @dataclass(frozen=True)
@@ -100,7 +105,9 @@ def update_index(
         cache.add_missing_signatures(_convert_thumbnail)
         index = _create_index(cache, scan, image_size, is_contributed)
         if not index.photo_hashes:
-            raise TaskError(_describe_empty_index(directory, class_names, index.skipped_paths))
+            raise EmptyIndexError(
+                _describe_empty_index(directory, class_names, index.skipped_paths)
+            )
         return index
 
     try:
@@ -126,10 +133,13 @@ def _convert_thumbnail(thumbnail: bytes) -> bytes:
 def _remove_outdated_records(cache: ThumbnailCache, files: Sequence[PhotoFile]) -> list[PhotoFile]:
     """Return the files that are left without a complete record."""
     stamps, records = {file.path: file.stamp for file in files}, cache.read_records()
+    review = get_active_review()
     outdated_paths = {
         path
         for path, record in records.items()
-        if stamps.get(path) != record.stamp or record.result in _TEMPORARY_REASONS
+        if stamps.get(path) != record.stamp
+        or record.result in _TEMPORARY_REASONS
+        or any(map(review.is_excluded, record))
     }
     if outdated_paths:
         cache.remove_records(outdated_paths)
@@ -151,7 +161,9 @@ def _decode_files(
     on_progress: IndexProgress | None,
 ) -> None:
     old_records = cache.read_records() if files else {}
-    decode_file = functools.partial(_decode_file, directory, image_size, old_records)
+    decode_file = functools.partial(
+        _decode_file, directory, image_size, old_records, get_active_review()
+    )
     # Pillow releases the interpreter lock while it decodes and resizes.
     executor = ThreadPoolExecutor(min(get_core_count(), _MAX_THREAD_COUNT), "photo-index")
     try:
@@ -174,7 +186,11 @@ def _decode_files(
 
 
 def _decode_file(
-    directory: Path, image_size: int, old_records: Mapping[bytes, FileRecord], file: PhotoFile
+    directory: Path,
+    image_size: int,
+    old_records: Mapping[bytes, FileRecord],
+    review: Review,
+    file: PhotoFile,
 ) -> tuple[FileRecord, bytes | None]:
     """Return the record and any new thumbnail.
 
@@ -189,6 +205,8 @@ def _decode_file(
         record = FileRecord(file.stamp, compute_photo_hash(decode_thumbnail(thumbnail)))
     with contextlib.suppress(OSError):  # The next update retries an incomplete record.
         record = record._replace(content_hash=compute_content_hash(path.read_bytes()))
+    if any(map(review.is_excluded, record)):
+        return FileRecord(file.stamp, SkipReason.REVIEWED), None
     return record, thumbnail
 
 

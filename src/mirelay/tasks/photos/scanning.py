@@ -3,7 +3,7 @@
 import functools
 import os
 import stat
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -12,7 +12,7 @@ from mirelay.tasks.photos.exclusions import find_exclusion
 from mirelay.tasks.photos.hidden_files import is_marked_hidden
 from mirelay.tasks.photos.options import normalize_class_name
 from mirelay.tasks.photos.sidecars import SidecarExclusions
-from mirelay.tasks.selection import DataSelection, active_selection
+from mirelay.tasks.selection import DataSelection, active_selection, get_active_review
 from mirelay.tasks.task import TaskError
 
 # git-annex and DVC replace each file of a working tree with a link into these directories.
@@ -69,13 +69,14 @@ def scan_directory(
     labels = {CLASS_PREFIX + name: label for name, label in labels.items()} | labels
     scanner = _Scanner(
         root,
-        has_classes=bool(labels),
+        labels=labels,
         is_contributed=is_contributed,
         uses_earlier_rules=uses_earlier_rules,
     )
+    labelled_names = {path.partition(b"/")[0] for path in get_active_review().labels}
     for entry in entries:
         label = labels.get(normalize_class_name(os.fsdecode(entry.name))) if labels else 0
-        if label is None:
+        if label is None and entry.name not in labelled_names:
             scanner.scan.skipped_paths.append(SkippedPath(entry.name, SkipReason.UNKNOWN_CLASS))
         else:
             scanner.scan_tree(entry, label)
@@ -84,17 +85,22 @@ def scan_directory(
 
 class _Scanner:
     def __init__(
-        self, root: Path, *, has_classes: bool, is_contributed: bool, uses_earlier_rules: bool
+        self,
+        root: Path,
+        *,
+        labels: Mapping[str, int],
+        is_contributed: bool,
+        uses_earlier_rules: bool,
     ) -> None:
         self.scan = Scan([], [])
         self._root = root
-        self._has_classes = has_classes
+        self._labels, self._has_classes = labels, bool(labels)
         self._is_contributed = is_contributed
         self._uses_earlier_rules = uses_earlier_rules
         self._selection = active_selection.get(DataSelection() if is_contributed else None)
         self._load_sidecars = functools.cache(SidecarExclusions)
 
-    def scan_tree(self, top_level_entry: os.DirEntry[bytes], label: int) -> None:
+    def scan_tree(self, top_level_entry: os.DirEntry[bytes], label: int | None) -> None:
         stack = [(top_level_entry, top_level_entry.name)]
         while stack:
             entry, path = stack.pop()
@@ -113,11 +119,19 @@ class _Scanner:
                     # Editors can preserve the size and modification time, but not the change time.
                     status = entry.stat()
                     stamp = f"{status.st_size} {status.st_mtime_ns} {status.st_ctime_ns}"
-                    self.scan.files.append(PhotoFile(path, stamp, label))
+                    reason = self._add_file(path, stamp, label)
             except OSError:
                 reason = SkipReason.UNREADABLE
             if reason:
                 self.scan.skipped_paths.append(SkippedPath(path, reason))
+
+    def _add_file(self, path: bytes, stamp: str, label: int | None) -> SkipReason | None:
+        if self._selection and (name := self._selection.review.find_class_name(path, stamp)):
+            label = self._labels.get(normalize_class_name(name), label)
+        if label is None:
+            return SkipReason.UNLABELLED
+        self.scan.files.append(PhotoFile(path, stamp, label))
+        return None
 
     def _find_directory_exclusion(self, directory: Path) -> SkipReason | None:
         reason = self._find_directory_reason(directory)

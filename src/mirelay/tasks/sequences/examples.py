@@ -4,7 +4,7 @@ import json
 import os
 import re
 from abc import ABC, abstractmethod
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from mirelay.tasks.photos.decoding import SkipReason
 from mirelay.tasks.photos.scanning import SkippedPath, scan_directory
+from mirelay.tasks.selection import get_active_review
 from mirelay.tasks.sequences.options import RECORD_SUFFIXES
 from mirelay.tasks.sequences.processor import load_tokenizer
 from mirelay.tasks.task import TaskError
@@ -47,7 +48,8 @@ class ExampleReader(ABC):
     def __init__(self, processor_file: str) -> None:
         self.examples: dict[bytes, Example] = {}
         self.skipped_items: list[SkippedPath] = []
-        self._byte_count, self._root = 0, Path()
+        self.locations: dict[bytes, tuple[bytes, int]] = {}  # Each example's path and line number.
+        self._byte_count, self._root, self._location = 0, Path(), (Path(), 0)
         self._tokenizer = load_tokenizer(processor_file)
         self._special_token_pattern = compile_special_tokens(self._tokenizer)
 
@@ -64,7 +66,12 @@ class ExampleReader(ABC):
                     paths.append(file_path)
                 else:
                     self._skip_item(file_path, f"not one of {', '.join(self.suffixes)}")
+        elif os.fsencode(path.name) in get_active_review().excluded_paths:
+            self._skip_item(paths.pop(), SkipReason.REVIEWED)
         self._read_files(paths)
+
+    def decode_tokens(self, tokens: Iterable[int]) -> str:
+        return str(self._tokenizer.decode(list(map(int, tokens)))).strip()
 
     @abstractmethod
     def _read_files(self, paths: list[Path]) -> None: ...
@@ -75,6 +82,7 @@ class ExampleReader(ABC):
 
     @contextmanager
     def _skip_if_unusable(self, path: Path, line_number: int = 0) -> Iterator[None]:
+        self._location = path, line_number
         try:
             yield
         except UnusableError as error:
@@ -95,8 +103,12 @@ class ExampleReader(ABC):
 
     def _add_example(self, example: Example) -> bool:
         """Return False for a copy of an earlier example."""
-        if self.examples.setdefault(example.compute_hash(), example) is not example:
+        if get_active_review().is_excluded(digest := example.compute_hash()):
+            raise UnusableError(SkipReason.REVIEWED)
+        if self.examples.setdefault(digest, example) is not example:
             return False
+        path, line_number = self._location
+        self.locations[digest] = os.fsencode(path.relative_to(self._root).as_posix()), line_number
         self._byte_count += sum(array.nbytes for array in example)
         if self._byte_count > _MAX_DATASET_BYTES:
             raise TaskError(

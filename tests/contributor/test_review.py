@@ -1,0 +1,165 @@
+"""`mirelay review`: its decisions, its server and its page."""
+
+import shutil
+
+import aiohttp
+import msgspec
+import pytest
+from PIL import Image
+from playwright.async_api import expect
+
+from mirelay.contributor.review.server import serve_review
+from mirelay.contributor.review.session import Decision, Query, ReviewSession
+from mirelay.contributor.review.suggestions import ClassSuggester
+from mirelay.contributor.selections import load_selection, lock_review, save_selection
+from mirelay.contributor.state import StateDirectory, StateError
+from mirelay.protocol.network import TaskSpecification
+from mirelay.tasks.photos.cache import ThumbnailCache, get_cache_path
+from mirelay.tasks.registry import load_task
+from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.selection import DataSelection
+from tests.contributor.network import run_in_background
+from tests.contributor.scripted import wait_for_condition
+from tests.dashboard.conftest import page as page
+from tests.tasks.photo_files import create_image, write_photos
+from tests.tasks.sequence_models import create_conversation, write_records
+from tests.tasks.test_chat import import_chat
+from tests.tasks.test_speech import import_speech
+
+OPTIONS = {"preset": "micro", "class_names": ["cat", "dog"]}
+MARKUP = "<img src=x onerror=alert(1)>.jpg"
+
+
+def create_specification(name="photo-classes", options=OPTIONS):
+    return TaskSpecification(
+        name=name,
+        calibration_json="",
+        secret_data_hash="0" * 64,
+        options_json=msgspec.json.encode(options).decode(),
+    )
+
+
+async def start_session(tmp_path, task=None, name="data"):
+    (state := StateDirectory(tmp_path / "state")).path.mkdir(exist_ok=True)
+    session = ReviewSession(state, task or create_specification(), tmp_path / name)
+    await session.load_items()
+    return session
+
+
+def list_keys(session, view="used"):
+    return {item["name"]: item["key"] for item in session.create_page(Query(view))["items"]}
+
+
+def load_labels(tmp_path):
+    """Return the labels that a turn would train on."""
+    with load_selection(StateDirectory(tmp_path / "state"), tmp_path / "data").activate():
+        dataset = load_task("photo-classes", OPTIONS).load_contributed_dataset(tmp_path / "data")
+    return sorted(dataset.labels.tolist())
+
+
+async def test_excluded_photo_stays_excluded_under_other_paths(tmp_path):
+    directory = write_photos(tmp_path / "data/cat", [1, 2])
+    session = await start_session(tmp_path)
+    shutil.copy(directory / "1.jpg", directory / "copy.jpg")
+    with Image.open(directory / "1.jpg") as image:
+        image.save(directory / "encoded.jpg", quality=90)
+    await session.load_items()
+    keys = list_keys(session)
+    session.apply_decision(Decision(excluded_keys=set(keys.values()) - {keys["cat/2.jpg"]}))
+    (directory / "1.jpg").rename(directory / "renamed.jpg")
+    save_selection(StateDirectory(tmp_path / "state"), tmp_path / "data", DataSelection())
+    assert load_labels(tmp_path) == [0]
+    cache = ThumbnailCache(get_cache_path(directory.parent, 32, ["cat", "dog"]), directory.parent)
+    assert cache._connection.execute("SELECT count(*) FROM thumbnails").fetchone() == (1,)
+    shutil.copytree(tmp_path / "data", tmp_path / "moved")
+    assert list(list_keys(await start_session(tmp_path, name="moved"))) == ["cat/2.jpg"]
+
+    session.apply_decision(Decision(restored_keys=set(list_keys(session, "excluded").values())))
+    assert load_labels(tmp_path) == [0, 0]
+
+
+async def test_only_confirmed_labels_of_unchanged_photos_are_used(tmp_path):
+    directory = write_photos(tmp_path / "data/camera", range(3))
+    write_photos(directory / "Screenshots", [9])
+    session = await start_session(tmp_path)
+    selection = DataSelection(confirmed_directories=frozenset())
+    save_selection(StateDirectory(tmp_path / "state"), tmp_path / "data", selection)
+    first, second, third = list_keys(session, "unlabelled").values()
+    session.suggestions[b"camera/2.jpg"] = "cat", 1.0
+    with pytest.raises(KeyError):
+        session.apply_decision(Decision(labels={third: "cat", first: "bird"}))
+    session.apply_decision(Decision(labels={first: "cat", second: "dog"}))
+    assert load_labels(tmp_path) == [0, 1]
+    create_image(7, (64, 64)).save(directory / "0.jpg")
+    assert load_labels(tmp_path) == [1]
+
+
+async def test_excluded_conversation_stays_excluded_on_another_line(tmp_path):
+    task = create_specification("chat", import_chat(tmp_path)[0].task._options)
+    records = [create_conversation("Hi", reply) for reply in ("Public", "Private")]
+    write_records(tmp_path / "a.jsonl", *records)
+    session = await start_session(tmp_path, task, "a.jsonl")
+    session.apply_decision(Decision(excluded_keys={list_keys(session)["a.jsonl:2"]}))
+    write_records(tmp_path / "a.jsonl", *records[::-1])
+    await session.load_items()
+    (item,) = session.items.values()
+    assert (item.path, item.text) == (b"a.jsonl:2", "[user]Hi\n[assistant]Public")
+
+
+async def test_server_requires_its_token_and_host(tmp_path):
+    task = create_specification("speech", import_speech(tmp_path, language="de")[0].task._options)
+    session = await start_session(tmp_path, task, "training")
+    async with serve_review(session) as url, aiohttp.ClientSession() as client:
+        assert url.startswith("http://127.0.0.1:")
+        path = f"media/{list_keys(session)['a.wav']}"
+        async with client.get(url + path) as response:
+            assert await response.read() == (tmp_path / "training/a.wav").read_bytes()
+            assert response.headers["Cache-Control"] == "no-store"
+        for request, expected_status in [
+            (client.get(f"{url[:-2]}/{path}"), 403),
+            (client.get(url + path, headers={"Host": "example.com"}), 403),
+            (client.get(url + "server.py"), 409),
+            (client.get(f"{url}media/{b'a.txt'.hex()}"), 409),
+            (client.post(url + "decisions", data="["), 400),
+        ]:
+            async with request as response:
+                assert response.status == expected_status
+
+
+def test_second_review_of_a_directory_is_refused(tmp_path):
+    state = StateDirectory(tmp_path)
+    with lock_review(state, tmp_path), pytest.raises(StateError), lock_review(state, tmp_path):
+        pass
+
+
+async def test_page_labels_and_excludes_by_keyboard(tmp_path, page):
+    directory = write_photos(tmp_path / "data/camera", range(4))
+    (directory / "0.jpg").rename(directory / MARKUP)
+    write_photos(tmp_path / "data/family", [5])
+    session, urls = await start_session(tmp_path), []
+    weights = ModelRunner(load_task("photo-classes", OPTIONS)).create_initial_weights(0)
+    weights.get_tensors()["head.bias"][1] = 100
+    suggester = ClassSuggester(create_specification(), weights, tmp_path / "data")
+    async with run_in_background(suggester.suggest_classes(session)):
+        await wait_for_condition(lambda: len(session.suggestions) == 5)
+
+    async def press_keys(*keys, expected_tab):
+        for key in keys:
+            await page.keyboard.press(key)
+        await expect(page.get_by_role("button", name=expected_tab)).to_be_visible()
+
+    page.on("request", lambda request: urls.append(request.url))
+    async with serve_review(session) as url:
+        await page.goto(url)
+        await expect(page.locator(".item strong")).to_have_text(["dog?"] * 5)
+        await expect(page.get_by_text(f"camera/{MARKUP}")).to_be_visible()
+        await page.get_by_label("Album").select_option(label="family (1)")
+        await page.get_by_role("button", name="Exclude this album").click()
+        await expect(page.locator(".item")).to_have_count(4)
+        await press_keys("ArrowRight", " ", "x", expected_tab="Excluded 2")
+        await press_keys(" ", "l", "c", "Enter", expected_tab="Used 1")
+        await press_keys("a", "c", expected_tab="Used 3")
+        assert await page.evaluate("document.documentElement.scrollWidth <= innerWidth")
+    await expect(page.get_by_role("alert")).to_contain_text("has stopped")
+    assert all(item.startswith(url) for item in urls)
+    assert load_labels(tmp_path) == [0, 1, 1]
