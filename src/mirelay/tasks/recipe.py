@@ -22,8 +22,8 @@ _PRECONDITIONED_OPTIMIZERS = "natural", "whitened-muon"
 _PRECONDITIONED_DEFAULTS = {
     "learning_rate": 1.0,
     "warmup_step_count": 1,
-    "decay_version_count": 200,
-    "rebase_alpha": 0.9,
+    "decay_version_count": 1 << 20,
+    "rebase_alpha": 1.0,
 }
 
 _Count = Annotated[int, Meta(ge=1, le=1 << 20)]
@@ -114,9 +114,12 @@ def collect_settings(
         fields["label_counts"] = (1,) * len(task.class_names)  # `fit_recipe` replaces them.
     if isinstance(task, RecipeDefaultsTask):
         defaults = fields | dict(task.get_recipe_defaults(is_pretrained))
-        # They suit only the optimizer for which they were tuned.
-        if overrides.get("optimizer") in (None, defaults["optimizer"]):
+        # A rate suits only the optimizer for which it was tuned. Preconditioned defaults have none.
+        optimizers = {defaults["optimizer"], overrides.get("optimizer") or defaults["optimizer"]}
+        if len(optimizers) == 1 or defaults["optimizer"] in _PRECONDITIONED_OPTIMIZERS:
             fields = defaults
+    if "learning_rate" in overrides and fields["optimizer"] in _PRECONDITIONED_OPTIMIZERS:
+        fields["optimizer"] = "adamw"  # A rate that names no optimizer is in AdamW's unit.
     fields |= overrides
     is_preconditioned = fields["optimizer"] in _PRECONDITIONED_OPTIMIZERS
     return _PRECONDITIONED_DEFAULTS | fields if is_preconditioned else fields

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -18,10 +19,41 @@ STEERING_INTERVAL = 8
 METRIC_EXAMPLE_COUNT = 1024
 
 _MAX_MULTIPLIER = 2.0
-_TARGET_SCALE = 0.55
-_MAX_EXAMPLE_COUNT = 512
-_MAX_TRIAL_COUNT = 6
+_LOW_SCALE, _HIGH_SCALE = 0.35, 0.62
+_TARGET_CURVATURE, _TRIAL_TARGET_CURVATURE = 0.35, 0.04
+_MAX_EXAMPLE_COUNT = 256
+_TRIAL_EXAMPLE_COUNT, _MAX_TRIAL_COUNT = 128, 4
 _METRIC_VERSIONS = [4**exponent for exponent in range(1, 16)]
+
+
+class Parabola(NamedTuple):
+    """The loss along the line from earlier weights, at scale 0, to later ones, at scale 1."""
+
+    best_scale: float
+    curvature: float
+    """The second derivative, divided by the lowest measured loss. It grows with the rate."""
+
+
+def fit_parabola(start_loss: float, middle_loss: float, end_loss: float) -> Parabola:
+    curvature = 4 * (start_loss - 2 * middle_loss + end_loss)
+    if not math.isfinite(curvature):
+        return Parabola(0.0, math.inf)
+    min_loss = max(min(start_loss, middle_loss, end_loss), 1e-12)
+    # After a far too large step, the loss saturates and is concave.
+    relative = max(curvature, 2 * (end_loss - start_loss), 0.0) / min_loss
+    if curvature <= 0:
+        return Parabola(math.inf if end_loss <= start_loss else 0.0, relative)
+    return Parabola(max(0.0, 0.5 + (start_loss - end_loss) / curvature), relative)
+
+
+def compute_rate_multiplier(parabola: Parabola) -> float:
+    """A plateau has a `best_scale` of 0.5 at any rate, so only its curvature lowers the rate."""
+    if parabola.best_scale > _HIGH_SCALE and parabola.curvature < 2 * _TARGET_CURVATURE:
+        return min(parabola.best_scale / _HIGH_SCALE, _MAX_MULTIPLIER)
+    noise_share = (_TARGET_CURVATURE / max(parabola.curvature, _TARGET_CURVATURE)) ** 0.25
+    harm_share = math.sqrt(min(parabola.best_scale / _LOW_SCALE, 1))
+    multiplier = 1.0 if parabola.best_scale > _HIGH_SCALE else noise_share * harm_share
+    return float(max(multiplier, 1 / _MAX_MULTIPLIER))
 
 
 def steer_recipe(
@@ -46,7 +78,11 @@ def steer_recipe(
         sample = indices[:METRIC_EXAMPLE_COUNT]
         metric = measure_metric(runner, head, secret_data, sample, recipe.metric)
     if recipe.is_preconditioned and len(versions) > 1:
-        rate_factor *= _measure_multiplier(runner, start, head, secret_data, indices)
+        parabola = _measure_parabola(runner, start, head, secret_data, indices[:_MAX_EXAMPLE_COUNT])
+        # Version 0 is a mean of weights, so it lacks the noise that each later version has.
+        if version <= STEERING_INTERVAL:
+            parabola = parabola._replace(best_scale=max(parabola.best_scale, _LOW_SCALE))
+        rate_factor *= compute_rate_multiplier(parabola)
     return rate_factor, metric
 
 
@@ -58,34 +94,25 @@ def find_initial_rate(
     secret_data: Dataset,
     generator: np.random.Generator,
 ) -> float:
-    """Correct `recipe.learning_rate` with trial turns, whose weights are discarded."""
+    """Correct `recipe.learning_rate` with trial turns, which can at most double it."""
     if (rate := recipe.learning_rate) is None:
         raise ValueError("a recipe without a learning_rate cannot be steered")
-    turn_size = min(recipe.update_example_count, len(secret_data) // 2)
+    size = min(_TRIAL_EXAMPLE_COUNT, len(secret_data) // 2)
     for _ in range(_MAX_TRIAL_COUNT):
-        turn, held_out = np.split(generator.permutation(len(secret_data)), [turn_size])
+        turn, held_out = generator.choice(len(secret_data), (2, size), replace=False)
         trial = replace(recipe, learning_rate=rate)
         trained = train_recipe_turn(runner, trial, [weights], 0, secret_data, turn, metric=metric)
-        multiplier = _measure_multiplier(runner, weights, trained, secret_data, held_out)
-        rate *= multiplier
-        if 1 / _MAX_MULTIPLIER < multiplier < _MAX_MULTIPLIER:
+        curvature = _measure_parabola(runner, weights, trained, secret_data, held_out).curvature
+        multiplier = math.sqrt(_TRIAL_TARGET_CURVATURE / curvature) if curvature else 1.0
+        rate *= min(max(multiplier, _MAX_MULTIPLIER**-2), _MAX_MULTIPLIER)
+        if multiplier > 1 / _MAX_MULTIPLIER:
             break
     return rate
 
 
-def locate_minimum(start_loss: float, middle_loss: float, end_loss: float) -> float:
-    """Return the non-negative scale that minimizes a parabola through the scales 0, 0.5 and 1."""
-    curvature = 4 * (start_loss - 2 * middle_loss + end_loss)
-    if not 0 < curvature < math.inf:
-        return math.inf if end_loss < start_loss else 0.0
-    return max(0.0, 0.5 + (start_loss - end_loss) / curvature)
-
-
-def _measure_multiplier(
+def _measure_parabola(
     runner: ModelRunner, start: Weights, end: Weights, dataset: Dataset, indices: Indices
-) -> float:
-    losses = (
-        float(runner.compute_losses(weights, dataset, indices[:_MAX_EXAMPLE_COUNT]).mean())
-        for weights in (start, average_weights([start, end]), end)
-    )
-    return min(max(locate_minimum(*losses) / _TARGET_SCALE, 1 / _MAX_MULTIPLIER), _MAX_MULTIPLIER)
+) -> Parabola:
+    points = start, average_weights([start, end]), end
+    losses = (float(runner.compute_losses(item, dataset, indices).mean()) for item in points)
+    return fit_parabola(*losses)

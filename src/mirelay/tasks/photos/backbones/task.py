@@ -29,11 +29,13 @@ class BackboneTask(PretrainedTask, PhotoClassTask):
         self._view_count = options.view_count if options.trainable_modules != ALL_MODULES else 0
 
     def get_recipe_defaults(self, is_pretrained: bool) -> dict[str, Any]:
-        """Without a `learning_rate` or adapters, `fit_recipe` searches for a rate."""
+        """The task option `learning_rate` is AdamW's, so it selects that optimizer."""
         default_rate = _LORA_LEARNING_RATE if self.options.lora_rank else None
-        rate = self.options.learning_rate or default_rate
-        defaults = {"optimizer": "adamw", "uses_training_loss": False}
-        return defaults | ({"learning_rate": rate} if rate else {})
+        defaults: dict[str, Any] = {"uses_training_loss": False}
+        if rate := self.options.learning_rate or default_rate:
+            return defaults | {"optimizer": "adamw", "learning_rate": rate}
+        epoch_limit = self.options.epoch_count or 1
+        return defaults | {"optimizer": "whitened-muon", "epoch_limit": epoch_limit}
 
     def create_base_model(self) -> nn.Module:
         return self._library.create_model(self.backbone.config, self.options)
