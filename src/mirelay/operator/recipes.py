@@ -138,6 +138,7 @@ async def _measure_recipe(
             status.version,
             dataset,
             generator,
+            bits_per_parameter=status.parameters.bits_per_parameter,
             step_count=step_count or math.ceil(batch_ratio * old.step_count),
             max_step_count=None if step_count else math.ceil(batch_ratio * old.max_step_count),
         )

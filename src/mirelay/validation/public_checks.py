@@ -19,6 +19,7 @@ from mirelay.weights.model_weights import Array, FloatArray, Weights
 ROUNDING_TOLERANCE = 0.01
 
 _MIN_CONFIDENCE_NORM_RATIO = 0.15  # The tiny delta of a single class has an erratic confidence.
+_BLOCK_SIZE = 1 << 16  # Bounds the rounding error of a sum in float32.
 _CODEC_MARGIN = 0.95  # Encoding the result again changes its norm by a few percent.
 
 
@@ -33,7 +34,8 @@ class Delta(NamedTuple):
 def measure_delta(metric: Metric, parent: Weights, child: Weights) -> Delta:
     values = from_dlpack(child.parameters) - from_dlpack(parent.parameters)
     whitened = metric.multiply_vector(values, 0.5)
-    norm = math.sqrt(float(whitened.square().sum()))  # Unlike `norm`, `sum` accumulates pairwise.
+    blocks = torch.split(whitened, _BLOCK_SIZE)
+    norm = math.sqrt(math.fsum(float(block @ block) for block in blocks))
     return Delta(values.numpy(), norm, whitened.div_(norm or 1))
 
 

@@ -8,6 +8,8 @@ import msgspec
 from mirelay.tasks.recipe import RecipeSettings
 from mirelay.validation.calibration import CalibrationError
 
+DEFAULT_BITS_PER_PARAMETER = 2.25
+
 _Count = Annotated[int, msgspec.Meta(gt=0)]
 _Positive = Annotated[float, msgspec.Meta(gt=0)]
 
@@ -23,6 +25,8 @@ class GateLimits(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
     learning_rate: _Positive | None = None
     rate_factor: _Positive = 1.0
     """The recipe's `learning_rate` and the factor of its schedule, for which the limits hold."""
+    bits_per_parameter: _Positive = DEFAULT_BITS_PER_PARAMETER
+    """Of the reference turns. The codec's error can double the norm of a delta in the metric."""
     reference_norm: _Positive
     min_norm: float
     max_norm: _Positive

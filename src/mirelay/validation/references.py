@@ -19,12 +19,14 @@ from mirelay.validation.public_checks import (
     measure_delta,
 )
 from mirelay.validation.public_limits import (
+    DEFAULT_BITS_PER_PARAMETER,
     GateLimits,
     compute_peak_rate_factor,
     select_error_factor,
 )
 from mirelay.weights.manifest import Manifest, TensorRole
 from mirelay.weights.model_weights import Weights
+from mirelay.weights.segment import SegmentError, encode_turn
 
 MAX_NORM_RATIO = 1.5
 
@@ -55,6 +57,7 @@ def measure_limits(
     *,
     step_count: int,
     max_step_count: int | None = None,
+    bits_per_parameter: float = DEFAULT_BITS_PER_PARAMETER,
     on_step: Callable[[], None] = lambda: None,
 ) -> GateLimits:
     """`step_count` is that of a turn on the operator's machine. `on_step` precedes each step."""
@@ -78,8 +81,12 @@ def measure_limits(
                 on_step()
                 run_recipe_step(session, recipe, version)
             child = session.get_live_weights()
+        _check_reference_norm(metric.compute_delta_norm(head, child))
+        try:
+            _, child = encode_turn(head, "0" * 64, 1, child, bits_per_parameter)
+        except SegmentError as error:
+            raise CalibrationError(f"a reference turn cannot be encoded: {error}") from error
         delta = measure_delta(metric, head, child)
-        _check_reference_norm(delta.norm)
         before, after = (
             runner.compute_losses(item, secret_data, held_out) for item in (head, child)
         )

@@ -64,6 +64,7 @@ def measure_steering(
             generator,
             step_count=limits.step_count,
             max_step_count=limits.max_step_count,
+            bits_per_parameter=limits.bits_per_parameter,
             on_step=on_step,
         )
     except (CalibrationError, TaskError) as error:

@@ -15,7 +15,7 @@ from mirelay.validation.secret_gradient import (
 from mirelay.validator.versions import VersionReader
 from mirelay.validator.worker import Worker
 
-_MAX_GRADIENT_COUNT = 3  # Audits lag behind the gate.
+_MAX_GRADIENT_COUNT = 2  # Audits lag behind the gate.
 _MAX_INTERVAL_COUNT = 3  # The age at which a gradient is no longer used.
 
 

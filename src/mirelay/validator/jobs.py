@@ -118,7 +118,7 @@ class JobRunner:
 
     async def _evaluate_export(self, turn: Turn, version: int) -> Evaluation:
         worker = self.worker
-        recipe, _ = (await self._terms.fetch_terms(turn)).load_settings(worker.runner.task, version)
+        recipe, _ = (await self._terms.fetch_terms()).load_settings(worker.runner.task, version)
         lineage = await self._reader.list_lineage(version, recipe.count_export_versions(version))
         loss, metrics = await worker.run_function(
             measure_quality,

@@ -46,12 +46,14 @@ class SteeringRunner:
         ]
         runner = self.worker.runner
         recipe, _ = load_turn_settings(runner.task, terms.record)
+        _, limits = terms.load_settings(runner.task, version)
+        parameters = await self._client.get_parameters(job.turn.parameters_revision)
         steering, metric = await self.worker.run_function(
             measure_steering,
             runner,
             self.worker.secret_data,
             recipe,
-            terms.load_settings(runner.task, version)[1],
+            replace(limits, bits_per_parameter=parameters.bits_per_parameter),
             terms.steering,
             terms.metric,
             versions,
