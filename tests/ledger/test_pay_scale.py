@@ -38,8 +38,8 @@ def simulate_rewards(mean_slope):
         pytest.param([20] * 64, 20, 22, id="typical"),
         pytest.param([20] * 64, 40, 88, id="four times the examples"),
         pytest.param([20] * 64, 60, 100, id="capped"),
-        pytest.param([20] * 64, 9, 5, id="minimum"),
-        pytest.param([20] * 64, 8, 0, id="far below the median"),
+        pytest.param([20] * 64, 6, 5, id="minimum"),
+        pytest.param([20] * 64, 5, 0, id="far below the median"),
         pytest.param([0] * 64, 8, 0, id="suspended"),
         pytest.param([0] * 64, 9, 100, id="exceptional"),
         pytest.param([10**6] * 64, 10**6, 100, id="highest level"),
@@ -50,11 +50,13 @@ def test_reward_formula(recent_levels, level, expected_reward):
     assert compute_reward(recent_levels, level) == expected_reward
 
 
-@pytest.mark.parametrize("mean_slope", [1, 1.3, 1.6, 2, 3, 8])
-def test_noise_earns_at_most_a_fifth_of_the_mean(mean_slope):
+@pytest.mark.parametrize(
+    ("mean_slope", "max_ratio"), [(0.8, 1 / 3), (1, 1 / 3), (1.3, 1 / 3), (1.6, 0.2), (8, 0.01)]
+)
+def test_accepted_noise_earns_a_bounded_share_of_the_mean(mean_slope, max_ratio):
     rewards, noise_rewards = simulate_rewards(mean_slope)
     assert rewards.mean() > 10
-    assert noise_rewards.mean() <= rewards.mean() / 5
+    assert noise_rewards.mean() <= max_ratio * rewards.mean()
 
 
 @pytest.mark.parametrize("mean_slope", [1.8, 3, 8])

@@ -9,6 +9,7 @@ LEVEL_MICROS = MICROS_PER_UNIT // MAX_LEVEL
 
 _LEVELS_PER_STANDARD_ERROR = 2
 _MIN_Z_SCORE = 0.1  # A delta that hardly changes the outputs stays below it.
+_MAX_LINEAR_Z_SCORE = 4  # Higher values vary more with the parent than with the turn's examples.
 
 
 class PayOutlook(Message, frozen=True):
@@ -23,6 +24,7 @@ def convert_to_score_micros(z_score: float) -> int:
     """Round up to a level, which bounds what a score reveals of the secret examples."""
     if not z_score > _MIN_Z_SCORE:  # Also NaN.
         return 0
+    z_score = min(z_score, math.sqrt(_MAX_LINEAR_Z_SCORE * z_score))
     level = _LEVELS_PER_STANDARD_ERROR * (z_score - _MIN_Z_SCORE)
     return LEVEL_MICROS * math.ceil(min(level, MAX_LEVEL))
 

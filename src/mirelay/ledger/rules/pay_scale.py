@@ -13,7 +13,8 @@ _MEAN_SHARE_MICROS, _MIN_SHARE_MICROS = 220_000, 50_000
 # The probability of each level for a delta that is independent of the secret examples. Its slope
 # in standard errors is at best standard normal. Higher levels are negligible.
 _NOISE_MICROS = (539_828, 185_919, 138_587, 80_867, 36_935, 13_203, 3694, 808, 138, 19, 2)
-_MAX_NOISE_PERCENT = 18  # Of the recent turns' mean reward.
+# Of the recent turns' mean reward, if the gate accepted all noise. It refuses most.
+_MAX_NOISE_PERCENT = 33
 # The exponent and the highest unpaid level. Each shape pays noise less than the preceding one.
 _EVEN_SHAPES = ((2, 0), (3, 0))
 _UNEVEN_SHAPES = ((4, 0), (4, 1), (4, 2), (4, 3), (4, 4))
@@ -57,7 +58,7 @@ def derive_pay_scale(recent_scores_micros: Sequence[int]) -> PayScale:
     levels = sorted(level for level in levels if level <= max(*newest, 2 * _MEASURABLE_LEVEL))
     levels += [max([_MEASURABLE_LEVEL, *levels])] * (_MIN_SAMPLE_SIZE - len(levels))
     # While scores are high, a delta that is derived from public versions reaches a share of them.
-    min_threshold = (levels[len(levels) // 2] - _MAX_MEDIAN_WITHOUT_THRESHOLD) // 2
+    min_threshold = (levels[len(levels) // 2] - _MAX_MEDIAN_WITHOUT_THRESHOLD) // 3
     for shape in (*_EVEN_SHAPES, *_UNEVEN_SHAPES, _SUSPENDED_SHAPE):
         shares = _compute_shares(levels, shape[0], max(shape[1], min_threshold))
         noise = sum(item * shares[level] for level, item in enumerate(_NOISE_MICROS))
