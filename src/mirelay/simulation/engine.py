@@ -71,7 +71,7 @@ async def run_scenario(
 
     No child process outlives this call.
     """
-    printer.print_line("Preparing version 0 and the gate's calibration.")
+    printer.print_line("Preparing version 0 and the gate's limits.")
     scenario = await asyncio.to_thread(import_scenario_model, scenario, directory)
     history = HistoryWriter(directory / HISTORY_DIRECTORY_NAME, HARNESS_NAME)
     with contextlib.closing(history), reserve_replicas(scenario.replica_count) as local_replicas:
