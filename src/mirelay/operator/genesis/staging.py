@@ -1,22 +1,28 @@
 """Converts the operator's inputs to the files that other machines receive."""
 
+import logging
 import pkgutil
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
 from msgspec.structs import replace
 
 from mirelay.operator.genesis.defaults import complete_specification
+from mirelay.operator.genesis.inputs import load_dataset, load_specified_task
 from mirelay.operator.layout import TASK_FILE
 from mirelay.operator.specification import NetworkSpecification
 from mirelay.protocol.config_files import ConfigError
 from mirelay.tasks.packs import convert_write_error
 from mirelay.tasks.pretrained.sources import ModelSource, download_model
+from mirelay.tasks.recipe import create_recipe
 from mirelay.tasks.registry import MODEL_IMPORTERS
 from mirelay.tasks.source import read_file_source
 from mirelay.tasks.task import PackingTask, Task, TaskError
+
+_logger = logging.getLogger(__name__)
 
 
 @contextmanager
@@ -46,16 +52,29 @@ def import_pretrained_model(
     specification = complete_specification(specification, source)
     if specification.task not in MODEL_IMPORTERS:
         return replace(specification, pretrained_model=None, checkpoint=source.directory)
-    options = pkgutil.resolve_name(MODEL_IMPORTERS[specification.task])(
-        source,
-        specification.task_options,
-        checkpoint,
-        specification.seed,
-        specification.training_data,
-    )
+    import_model = pkgutil.resolve_name(MODEL_IMPORTERS[specification.task])
+    arguments = checkpoint, specification.seed, specification.training_data
+    options = import_model(source, specification.task_options, *arguments)
+    if not specification.task_options.keys() & {"trainable_modules", "lora_rank"}:
+        options |= (selected := _select_options(specification, options))
+        if "lora_rank" in selected:  # Only adapters change the checkpoint's tensors.
+            options = import_model(source, specification.task_options | selected, *arguments)
     return replace(
         specification, pretrained_model=None, checkpoint=checkpoint, task_options=options
     )
+
+
+def _select_options(specification: NetworkSpecification, options: dict[str, Any]) -> dict[str, Any]:
+    from mirelay.operator.genesis import trained_modules  # It imports torch.
+
+    task = load_specified_task(replace(specification, task_options=options))
+    dataset = load_dataset(task, specification, "training_data")
+    if not (costs := trained_modules.measure_block_costs(task, dataset)):
+        return {}
+    batch_size = create_recipe(task, specification.recipe, is_pretrained=True).batch_size
+    selection = trained_modules.select_trained_modules(specification, costs, batch_size)
+    _logger.warning("%s", selection.explanation)  # The default level hides information.
+    return selection.task_options
 
 
 def pack_directory(task: Task, source: Path, destination: Path) -> Path:
