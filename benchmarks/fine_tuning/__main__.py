@@ -10,9 +10,9 @@ from pathlib import Path
 
 import click
 import msgspec
-from benchmarks.offline_chain.jobs import OperatorJob, PooledJob
 
 from benchmarks.fine_tuning.network import Network
+from benchmarks.offline_chain.jobs import OperatorJob, PooledJob
 
 STAGES = "init", "relay", "baselines", "scores"
 MODEL_NAMES = "version-0", "export", "operator", "pooled"

@@ -4,7 +4,6 @@ from types import SimpleNamespace
 
 from benchmarks.offline_chain.__main__ import export_weights
 from benchmarks.offline_chain.pooled import train_pooled
-
 from mirelay.operator.genesis.inputs import load_training_inputs
 from mirelay.operator.genesis.staging import stage_inputs
 from mirelay.operator.specification import NetworkSpecification

@@ -54,10 +54,12 @@ def fit_head(
     head_name: str,
     training: tuple[Tensor, Tensor],
     held_out: tuple[Tensor, Tensor],
+    new_head_scale: float = 1.0,
 ) -> Weights:
     """Fit a logistic regression, and lower its penalty until the loss on `held_out` rises.
 
     The penalty pulls toward the checkpoint's layer if that beats a uniform prediction, else to 0.
+    In the second case, the result is multiplied by `new_head_scale`.
     """
     tensors = (fitted := weights.copy()).get_tensors()
     weight = torch.from_numpy(tensors[f"{head_name}.weight"])
@@ -80,8 +82,9 @@ def fit_head(
         if not compute_held_out_loss(candidate) < compute_held_out_loss(best):
             break
         best = candidate
-    weight.copy_(best[0])
-    bias.copy_(best[1])
+    factor = 1.0 if prior[0] is weight else new_head_scale
+    weight.copy_(factor * best[0])
+    bias.copy_(factor * best[1])
     return fitted
 
 

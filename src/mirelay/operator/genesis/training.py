@@ -22,6 +22,7 @@ EVALUATION_EXAMPLE_COUNT = 1024
 _INTERVAL_SHARE = 1 / 3  # Of the preceding steps.
 _SNAPSHOTS_PER_INTERVAL = 8
 _DECODED_EXAMPLE_COUNT = 128
+_NEW_HEAD_SCALE = 0.5  # A chain ends a point higher from an underconfident head.
 _MAX_UNIMPROVED_INTERVAL_COUNT = 2
 
 
@@ -47,6 +48,7 @@ class InitialTrainer:
             head_name,
             compute_features(*arguments, self.training_data, indices),
             compute_features(*arguments, self.secret_data, self._sample_secret_indices()),
+            _NEW_HEAD_SCALE if self.recipe.is_preconditioned else 1.0,
         )
         quality, elapsed_s = self._evaluate_quickly(weights), time.monotonic() - start_time
         return weights, TrainingSummary(quality, len(indices), 1.0, elapsed_s, is_converged=True)
