@@ -7,11 +7,12 @@ from msgspec.structs import replace
 
 from mirelay.operator.specification import NetworkSpecification
 from mirelay.protocol.config_files import ConfigError
-from mirelay.tasks.photos.exclusions import find_exclusion
+from mirelay.storage.directories import NEW_VOLUME_NAMES
 from mirelay.tasks.pretrained.errors import report_library_errors
 from mirelay.tasks.pretrained.sources import ModelSource
 
 _CLASS_TASK = "photo-classes"
+_SYSTEM_PREFIXES = (".", "@", "__", *NEW_VOLUME_NAMES)  # Such as `@eaDir` and `__MACOSX`.
 
 
 class _ModelConfig(msgspec.Struct):
@@ -51,9 +52,10 @@ def _detect_task(source: ModelSource) -> str:
 
 
 def _list_class_names(directory: Path) -> list[str]:
-    """Hidden directories, caches and trash are no classes."""
     names = [
-        path.name for path in directory.iterdir() if path.is_dir() and not find_exclusion(path)
+        path.name
+        for path in directory.iterdir()
+        if path.is_dir() and not path.name.startswith(_SYSTEM_PREFIXES)
     ]
     if len(names) <= 1:
         raise ConfigError(
