@@ -10,6 +10,7 @@ from pathlib import Path
 from blake3 import blake3
 from msgspec.structs import asdict, replace
 
+import mirelay
 from mirelay.operator.genesis import checks
 from mirelay.operator.genesis.directories import (
     estimate_network,
@@ -152,5 +153,6 @@ def _hash_inputs(specification: NetworkSpecification, inputs: TrainingInputs) ->
         inputs.training_data.compute_fingerprint(),
         inputs.secret_data.compute_fingerprint(),
         sorted(f"{item.name}=={item.version}" for item in distributions()),
+        [path.read_bytes() for path in sorted(Path(mirelay.__file__).parent.rglob("*.py"))],
     )
     return blake3(repr(items).encode()).digest()

@@ -64,10 +64,11 @@ class ModelFitter:
         backend = runner.evaluation_backend
         runner.evaluation_backend = Backend(backend.device)
         arguments = runner, recipe, metric, weights, 0, self._secret_data, generator
+        bits = self._specification.create_uncalibrated_parameters().bits_per_parameter
         limits = self._run_phase(
             "Measuring the gate's limits",
             _LIMITS_COST,
-            lambda: measure_limits(*arguments, step_count=step_count),
+            lambda: measure_limits(*arguments, step_count=step_count, bits_per_parameter=bits),
         )
         runner.evaluation_backend = backend
         return InitialModel(
