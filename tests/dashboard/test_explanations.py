@@ -1,6 +1,7 @@
 """What the dashboard says about unpaid turns, outages and a long queue, in Chromium."""
 
 import re
+import shlex
 
 import msgspec
 import pytest
@@ -13,6 +14,7 @@ from mirelay.protocol.reasons import Reason
 from mirelay.protocol.subjects import compute_subject_hash
 from tests.dashboard.pages import check_page_width, check_rows, submit_search
 from tests.ledger.driver import LedgerDriver
+from tests.support.commands import run_mirelay_process
 
 
 @pytest.fixture
@@ -116,3 +118,21 @@ async def test_inverse_links_to_the_version_that_it_undoes(page, network):
     await expect(page.locator("#version")).to_contain_text("It subtracts 100% of the change of v1.")
     await page.locator("#version").get_by_role("link", name="v1").click()
     await expect(page.locator("#version")).to_contain_text("v3 subtracted 100% of its change.")
+
+
+@pytest.mark.parametrize("replica_count", [1])
+async def test_published_terms_complete_the_commands_and_amounts(page, network):
+    wheel_url = "https://example.org/mirelay-1-py3-none-any.whl"
+    await run_mirelay_process(
+        *("network", "link", "--sponsor", "2", "--install-source", wheel_url),
+        *("--credit-value", "0.015 EUR", "--directory", network.cluster.layout.directory),
+    )
+    await page.goto(network.invite.urls[0])
+    await check_rows(page, "terms", {"Reward": "0 to 100 (1.5 EUR)", "Deposit": "400 (6 EUR)"})
+    await check_page_width(page)
+    install, join, *_ = map(shlex.split, await page.locator("#join pre").all_text_contents())
+    assert install[-1] == f"mirelay @ {wheel_url}"
+    assert (await run_mirelay_process(*join[1:], "--directory", network.directory / "state"))[
+        0
+    ] == 0
+    await check_rows(page, "books", {"Account balances": "400"})

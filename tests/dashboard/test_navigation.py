@@ -7,8 +7,9 @@ import shlex
 import pytest
 from playwright.async_api import expect
 
+from mirelay.contributor.state import StateDirectory
 from mirelay.protocol.commands import JoinQueue
-from mirelay.protocol.tokens import decode_invite
+from mirelay.protocol.tokens import encode_voucher
 from tests.dashboard.pages import (
     MARKUP,
     check_download,
@@ -16,6 +17,7 @@ from tests.dashboard.pages import (
     check_rows,
     submit_search,
 )
+from tests.support.commands import run_mirelay_process
 from tests.support.networks import INITIAL_BALANCE
 
 
@@ -93,7 +95,9 @@ async def test_pages_show_terms_pay_reverts_exclusions_and_queue_positions(page,
     await expect(join_commands.last).to_have_text("mirelay contribute DATA --task TASK")
     await join_commands.nth(1).focus()
     arguments = shlex.split(await page.evaluate("getSelection().toString()"))
-    assert decode_invite(arguments[-1]) == network.invite
+    arguments[arguments.index("VOUCHER")] = encode_voucher(network.operator.issue_voucher(500))
+    state = StateDirectory(network.directory / "state")
+    assert (await run_mirelay_process(*arguments[1:], "--directory", state.path))[0] == 0
 
     await check_keyboard_order(page, network, contributor)
     await expect(page.locator("#version")).to_contain_text(f"restores the weights of v0. {MARKUP}")

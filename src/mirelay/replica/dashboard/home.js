@@ -71,10 +71,16 @@ function describePay(pay) {
   );
 }
 
-function createTerms({ pay }, { parameters }, wait) {
+function formatCredits(amount, { credit_value }) {
+  if (!credit_value) return formatNumber(amount);
+  const value = ((amount * credit_value.micros) / 1e6).toLocaleString("en-US", { maximumFractionDigits: 6 });
+  return `${formatNumber(amount)} (${value} ${credit_value.currency})`;
+}
+
+function createTerms({ pay, enrollment }, { parameters }, wait) {
   const rows = [
-    ["Reward, by how much it helps", `0 to ${formatNumber(parameters.max_reward)}`],
-    ["Deposit, returned after the turn", formatNumber(parameters.deposit)],
+    ["Reward, by how much it helps", `0 to ${formatCredits(parameters.max_reward, enrollment)}`],
+    ["Deposit, returned after the turn", formatCredits(parameters.deposit, enrollment)],
     ["From acceptance to pay, at least", formatDuration(parameters.window_ms)],
     ["Wait for a turn, which is free", formatWait(wait)],
   ];
@@ -84,7 +90,7 @@ function createTerms({ pay }, { parameters }, wait) {
   return [createTable([], rows), createElement("p", {}, risk), createNote(`${describePay(pay)} The operator sets a credit's value.`)];
 }
 
-function formatInstallCommand({ task_name, task_options_json }) {
+function formatInstallCommand({ task_name, task_options_json, enrollment: { install_source } }) {
   const { backbone, lora_rank } = TASK_DESCRIPTIONS.has(task_name) ? JSON.parse(task_options_json) : {};
   const requirements = {
     heic: PHOTO_TASKS.includes(task_name),
@@ -94,7 +100,9 @@ function formatInstallCommand({ task_name, task_options_json }) {
     peft: lora_rank > 0,
   };
   const extras = Object.keys(requirements).filter((name) => requirements[name]);
-  return `pip install --extra-index-url ${CPU_TORCH_INDEX} 'WHEEL${extras.length ? `[${extras}]` : ""}'`;
+  const suffix = extras.length ? `[${extras}]` : "";
+  const requirement = install_source ? `mirelay${suffix} @ ${install_source}` : `WHEEL${suffix}`;
+  return `pip install --extra-index-url ${CPU_TORCH_INDEX} '${requirement}'`;
 }
 
 function createJoinSteps(page, { close_reason }) {
@@ -109,8 +117,13 @@ function createJoinSteps(page, { close_reason }) {
     createElement(
       "ol",
       { class: "steps" },
-      createStep("Get Mirelay's WHEEL from the operator, and install it.", formatInstallCommand(page)),
-      createStep("Get a VOUCHER that covers the deposit, and join. A click selects the whole command.", `mirelay join --voucher 'VOUCHER' '${page.invite}'`),
+      createStep(
+        page.enrollment.install_source ? "Install Mirelay." : "Get Mirelay's WHEEL from the operator, and install it.",
+        formatInstallCommand(page),
+      ),
+      page.sponsored_deposit_count
+        ? createStep("Join. The operator sponsors your deposit.", `mirelay join '${page.link}'`)
+        : createStep("Get a VOUCHER that covers the deposit, and join.", `mirelay join --voucher 'VOUCHER' '${page.link}'`),
       createStep(`Test your computer and your data at the path DATA, for free.${layout}${taskNote}`, `mirelay check ${workArguments}`),
       createStep("Queue, train and get paid. Keep the computer online.", `mirelay contribute ${workArguments}`),
     ),
