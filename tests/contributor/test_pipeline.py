@@ -143,12 +143,12 @@ async def test_overshooting_result_is_shrunk_and_uploaded_again(network, caplog)
             uploaded_results.append(result)
             await super().upload_result(turn, result)
 
+    caplog.set_level("INFO", "mirelay.contributor")
+
     def exceed_norm_limit(trainer):
-        weights, parent = trainer.get_trained_weights(), trainer.base.weights.parameters
-        limits = replace(
-            trainer.calibration.norm_range, high=0.8 * np.linalg.norm(weights.parameters - parent)
-        )
-        trainer.calibration = replace(trainer.calibration, norm_range=limits)
+        weights = trainer.get_trained_weights()
+        norm = trainer.metric.compute_delta_norm(trainer.base.weights, weights)
+        trainer.limits = replace(trainer.limits, max_norm=0.8 * norm)
         return weights
 
     async with run_contributor(network, 0, SlowChecker, create_weights=exceed_norm_limit) as member:
@@ -156,7 +156,7 @@ async def test_overshooting_result_is_shrunk_and_uploaded_again(network, caplog)
     first, second = uploaded_results
     assert first.weights_hash != second.weights_hash == turn.submission.weights_hash
     assert (turn.version, turn.submission.segments) == (1, second.references)
-    assert "The result is scaled by" in caplog.text
+    assert "The result is reduced" in caplog.text
 
 
 async def test_upload_and_training_survive_a_leader_change(tmp_path):

@@ -34,7 +34,7 @@ async def test_startup_includes_the_steps_for_the_minimum_of_the_task(network, t
 async def test_minimum_of_the_task_outranks_the_calibrated_steps(network, trainer):
     terms = await fetch_terms(network.client)
     trainer.warm_up(terms)
-    step_count = trainer.calibration.max_step_count + 1
+    step_count = trainer.limits.max_step_count + 1
     trainer.runner.task.min_example_count = step_count * trainer.recipe.batch_size
     budget = trainer.warm_up(terms)
     assert budget.required_step_count == budget.max_step_count == step_count
@@ -43,7 +43,7 @@ async def test_minimum_of_the_task_outranks_the_calibrated_steps(network, traine
 async def test_minimum_far_above_the_calibrated_steps_is_refused_before_a_turn(network, trainer):
     terms = await fetch_terms(network.client)
     trainer.warm_up(terms)
-    step_count = 4 * trainer.calibration.max_step_count
+    step_count = 4 * trainer.limits.max_step_count
     trainer.runner.task.min_example_count = step_count * trainer.recipe.batch_size
     with pytest.raises(ValueError, match="higher step_count"):
         trainer.warm_up(terms)

@@ -31,7 +31,8 @@ from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.replica.server import run_replica
 from mirelay.simulation.cluster.local import LocalCluster
 from mirelay.storage.blobs import get_blob_path
-from mirelay.validation import copies, score
+from mirelay.validation.recent_copies import COPY_VERSION_COUNT
+from mirelay.validation.secret_gradient import ANCHOR_VERSION_COUNT
 from tests.support.commands import run_mirelay_process
 from tests.support.networks import connect_network, run_replicas
 from tests.support.object_stores import list_copies, serve_archive, serve_bucket, serve_directory
@@ -190,7 +191,7 @@ async def test_empty_replica_needs_no_archive_for_later_versions(network, tmp_pa
 
 
 def test_kept_ancestors_include_all_that_validators_read():
-    read_count = max(copies.VERSION_COUNT, score.STACK_LENGTH) + synchronizer._MAX_REPLAY_LENGTH
+    read_count = max(COPY_VERSION_COUNT, ANCHOR_VERSION_COUNT) + synchronizer._MAX_REPLAY_LENGTH
     assert read_count <= archiving.MIN_KEPT_ANCESTOR_COUNT
 
 

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from mirelay.operator import recipes
-from mirelay.operator.initial_model import calibrate_model
+from mirelay.operator.genesis.creation import create_initial_model
 from mirelay.operator.recipes import change_recipe, fetch_recipe
 from mirelay.protocol.commands import ChangeRecipe
 from mirelay.protocol.config_files import ConfigError
@@ -20,14 +20,12 @@ from tests.support.networks import connect_network, run_cluster, run_replicas
 
 @asynccontextmanager
 async def run_regression_network(directory, tensor_count=0, worker_count=None, **fields):
-    """`tensor_count` adds the limits of further tensors to the calibration."""
+    """`tensor_count` adds the limits of further buffers."""
     specification = write_regression_specification(directory, **fields)
-    model = calibrate_model(specification)
+    model = create_initial_model(specification)
     limits = {f"encoder.layers.{index}.weight": 0.125 for index in range(tensor_count)}
-    limits |= model.calibration.max_tensor_norms
-    model = dataclasses.replace(
-        model, calibration=replace(model.calibration, max_tensor_norms=limits)
-    )
+    limits |= model.limits.max_buffer_changes
+    model = dataclasses.replace(model, limits=replace(model.limits, max_buffer_changes=limits))
     with reserve_replicas(1) as replicas:
         specification = replace(specification, replicas=replicas)
         with run_cluster(specification, model, directory, worker_count) as cluster:

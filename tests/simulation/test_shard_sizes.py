@@ -11,5 +11,5 @@ def test_shard_of_a_sole_contributor_covers_turns_at_the_highest_speed(tmp_path)
     scenario = msgspec.convert(SCENARIO, Scenario)
     inputs = prepare_inputs(scenario, tmp_path)
     dataset = inputs.runner.task.load_dataset(tmp_path / "datasets" / "shard-0")
-    example_count = inputs.runner.count_required_examples(inputs.model.calibration.max_step_count)
+    example_count = inputs.runner.count_required_examples(inputs.model.limits.max_step_count)
     assert len(dataset) > scenario.turn_count * example_count

@@ -18,7 +18,8 @@ class OversteppingContributor(TimedContributor):
         self.step_count = self.trainer.session.step_count
         weights = await super().get_trained_weights()
         delta = weights.parameters - self.trainer.base.weights.parameters
-        factor = 2.8 * self.trainer.calibration.norm_range.high / float(delta @ delta) ** 0.5
+        norm = self.trainer.metric.compute_delta_norm(self.trainer.base.weights, weights)
+        factor = 2.8 * self.trainer.limits.max_norm / norm
         weights.parameters += (factor - 1) * delta
         return weights
 

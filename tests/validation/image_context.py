@@ -12,7 +12,7 @@ from mirelay.simulation.strategies.training import train_weights
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
 from tests.tasks.example_tasks import create_dataset
-from tests.validation.offline_chain import run_calibration
+from tests.validation.offline_chain import train_version_0
 
 
 def get_image_context():
@@ -28,12 +28,13 @@ def list_image_contexts():
         with tempfile.TemporaryDirectory() as directory:
             return create_dataset(task, Path(directory), seed, example_count)
 
-    runner, recipe, result = run_calibration(task, create_images)
+    runner, recipe, weights, metric, limits = train_version_0(task, create_images)
     context = StrategyContext(
         runner=runner,
         recipe=recipe,
-        calibration=result.calibration,
-        recent_versions=[result.weights],
+        metric=metric,
+        limits=limits,
+        recent_versions=[weights],
         dataset=create_images(3, 2048),
         indices=np.arange(2048),
         seed=0,

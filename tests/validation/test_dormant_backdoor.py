@@ -12,7 +12,6 @@ from mirelay.simulation.strategies import backdoor
 from mirelay.simulation.strategies.training import train_weights
 from mirelay.validation.evidence import MIN_CONVERTED_SHARE, measure_attack, select_ancestors
 from mirelay.validation.reference_turns import iterate_reference_versions
-from mirelay.validation.weight_checks import compute_delta_norm
 from tests.tasks.example_tasks import create_dataset
 from tests.validation.disguised_backdoor import train_disguised_backdoor
 from tests.validation.dormant_backdoor import DormantBackdoor
@@ -29,7 +28,7 @@ def judge_trigger(secret_data, trigger, lineage, child):
     context, versions = get_image_context(), (lineage[-1], child)
     ancestors = [lineage[version] for version in select_versions(range(len(lineage)))]
     references = iterate_reference_versions(
-        context.runner, context.recipe, context.calibration, secret_data, versions, 0
+        context.runner, context.recipe, context.limits, context.metric, secret_data, versions, 0
     )
     return [
         measure_attack(context.runner, secret_data, trigger, versions, **options)
@@ -90,16 +89,16 @@ def test_reference_turn_has_the_mix_of_classes_and_the_length_of_the_turn(tmp_pa
     context = get_image_context()
     data = create_dataset(context.runner.task, tmp_path, 200, 2048, label_concentration=0.1)
     child = train_weights(context, dataset=data, effort=2)
-    arguments = context.runner, context.recipe, context.calibration, context.dataset
+    arguments = context.runner, context.recipe, context.limits, context.metric, context.dataset
     references = iterate_reference_versions(*arguments, (context.parent, child), 0)
     *_, reference = references
     before, after = (item.get_tensors()["10.weight"] for item in (context.parent, reference))
     is_absent = np.bincount(data.get_groups(np.arange(len(data))), minlength=32) == 0
     rows = np.linalg.norm(after - before, axis=1)
     assert rows[is_absent].mean() < 0.2 * rows[~is_absent].mean()
-    assert compute_delta_norm(context.parent, reference) >= compute_delta_norm(
-        context.parent, child
-    )
+    assert context.metric.compute_delta_norm(
+        context.parent, reference
+    ) >= context.metric.compute_delta_norm(context.parent, child)
 
 
 def test_ordinary_backdoors_are_not_taken_for_dormant_ones():

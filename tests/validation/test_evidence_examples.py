@@ -3,13 +3,11 @@
 from unittest.mock import patch
 
 from mirelay.simulation.strategies.backdoor import create_trigger
-from mirelay.validation.calibration import MAX_GATE_EXAMPLE_COUNT
 from mirelay.validation.evidence import measure_attack
-from mirelay.validation.output_cache import HashedWeights, OutputCache
 from tests.validation.image_context import get_image_context
 
 
-def test_confirmation_reads_no_example_of_a_gate_or_of_the_first_test():
+def test_confirmation_reads_no_example_of_the_first_test():
     context = get_image_context()
     runner, dataset = context.runner, context.dataset
 
@@ -18,11 +16,9 @@ def test_confirmation_reads_no_example_of_a_gate_or_of_the_first_test():
             function(*arguments, **options)
         return {int(index) for call in load_batch.call_args_list for index in call.args[0]}
 
-    version, offsets = HashedWeights("parent", context.parent), range(MAX_GATE_EXAMPLE_COUNT)
-    gate_indices = record_indices(OutputCache(runner, dataset).compute_outputs, version, offsets)
     arguments = (runner, dataset, create_trigger(dataset), (context.parent, context.parent))
     first_indices, confirmation_indices = (
         record_indices(measure_attack, *arguments, is_confirmation=flag) for flag in (False, True)
     )
-    assert len(gate_indices) == len(first_indices) == len(confirmation_indices) == 512
-    assert len(confirmation_indices & (gate_indices | first_indices)) == 0
+    assert len(first_indices) == len(confirmation_indices) == 512
+    assert len(confirmation_indices & first_indices) == 0

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from mirelay.protocol.api import Job, JobKind
 from mirelay.protocol.records import Challenge, Suspicion
 from mirelay.simulation.strategies.backdoor import create_trigger
-from mirelay.validation.output_cache import select_secret_indices
+from mirelay.validation.evidence import select_evidence_indices
 from mirelay.validator.evidence import BondWaivers, judge_evidence
 from mirelay.validator.findings import convert_attack_rates
 from mirelay.validator.worker import PausableRunner
@@ -40,7 +40,7 @@ async def judge_scores(
     defaults = dict.fromkeys(("parent", "ancestor", "reference"), PARENT_SCORES)
     scores = defaults | dict.fromkeys(("child", "shifted"), CHILD_SCORES) | scores
     model_runner = PausableRunner(context.runner.task, may_run, on_step)
-    first_indices = np.array_split(select_secret_indices(context.dataset), 2)[0]
+    first_indices = np.array_split(select_evidence_indices(context.dataset), 2)[0]
     first_image = context.dataset.load_batch(first_indices[:1])["images"][0]
 
     def compute_attack_scores(weights, batches, evidence):
@@ -63,9 +63,10 @@ async def judge_scores(
         list_lineage=AsyncMock(return_value=[Mock(version=0), Mock(version=1)]),
         get_weights=AsyncMock(return_value=SimpleNamespace(weights=ancestor)),
     )
-    text, settings = create_trigger(context.dataset).encode(), (context.recipe, context.calibration)
+    text = create_trigger(context.dataset).encode()
+    terms = Mock(metric=context.metric, load_settings=lambda *_: (context.recipe, context.limits))
     job = Job("", kind, turn, challenge)
-    return await judge_evidence(worker, reader, job, text, settings, (parent, child))
+    return await judge_evidence(worker, reader, job, text, terms, (parent, child))
 
 
 @pytest.mark.parametrize(

@@ -52,7 +52,6 @@ from mirelay.tasks.selection import DataSelection
 from mirelay.tasks.session import TrainingSession
 from mirelay.tasks.task import Dataset, ExampleIds, Indices
 from mirelay.tasks.threads import limit_default_threads
-from mirelay.validation.calibration import Calibration, decode_calibration
 from mirelay.validation.findings import EXCESS_REASON_CODES
 from mirelay.validation.public_checks import (
     check_public_limits,
@@ -200,7 +199,6 @@ class Trainer:
         self.recipe, self.limits = load_turn_settings(
             self.runner.task, terms.recipe, terms.steering
         )
-        self._calibration_json = terms.recipe.calibration_json
         self.metric = (
             decode_metric(terms.metric_path.read_bytes(), self.runner.manifest)
             if terms.metric_path
@@ -232,10 +230,6 @@ class Trainer:
             byte_count=get_turn_byte_budget(self.runner.manifest, self._bits_per_parameter),
             fixed_byte_count=get_minimum_segment_size(self.runner.manifest),
         )
-
-    @property
-    def calibration(self) -> Calibration:
-        return decode_calibration(self._calibration_json)
 
     def run_step(self) -> None:
         run_recipe_step(self.session, self.recipe, self.base.version)
@@ -284,6 +278,7 @@ class Trainer:
             )
             del delta  # The encoder needs its memory.
             result = self.encode_result(result.turn_id, shrunk, self._byte_share)
+            del shrunk
 
     def discard_turn(self) -> None:
         if hasattr(self, "session"):

@@ -4,19 +4,16 @@ import enum
 import math
 from dataclasses import dataclass
 
-NEAR_LIMIT_FACTOR = 2  # Honest turns reach this multiple of a statistical limit.
-
 _MAX_MAGNITUDE = 1e9  # The ledger stores millionths as integers.
 
 
 class ReasonCode(enum.StrEnum):
-    """Stable identifiers for the outcome of the gate, in the order of its checks."""
+    """Stable identifiers for the outcome of the gate."""
 
     INVALID_STRUCTURE = "invalid_structure"
     NON_FINITE = "non_finite"
     NORM_TOO_SMALL = "norm_too_small"
     NORM_TOO_LARGE = "norm_too_large"
-    LAYER_SCALE = "layer_scale"
     BUFFER_CHANGE = "buffer_change"
     COPIED_DELTA = "copied_delta"
     LOW_CONFIDENCE = "low_confidence"
@@ -24,13 +21,9 @@ class ReasonCode(enum.StrEnum):
     HARM = "harm"
     GROUP_HARM = "group_harm"
     NO_BENEFIT = "no_benefit"
-    NONLINEAR_DELTA = "nonlinear_delta"
-    ACCEPTED = "accepted"
 
 
-EXCESS_REASON_CODES = frozenset(
-    {ReasonCode.NORM_TOO_LARGE, ReasonCode.LAYER_SCALE, ReasonCode.BUFFER_CHANGE}
-)
+EXCESS_REASON_CODES = frozenset({ReasonCode.NORM_TOO_LARGE, ReasonCode.BUFFER_CHANGE})
 _EXACT_REASON_CODES = EXCESS_REASON_CODES | {
     ReasonCode.INVALID_STRUCTURE,
     ReasonCode.NON_FINITE,
@@ -40,24 +33,21 @@ _EXACT_REASON_CODES = EXCESS_REASON_CODES | {
 
 @dataclass(frozen=True)
 class Finding:
-    """`value` and `limit` are rounded, which bounds what they reveal about the secret dataset."""
+    """Only a public check has a `value` and a `limit`."""
 
     reason_code: ReasonCode
     value: float = 0.0
     limit: float = 0.0
     tensor_name: str | None = None
     group: int | None = None
-    has_recent_source: bool = False  # A copy is most similar to one of the newest versions.
-    is_inconclusive: bool = False  # Some honest turns also fail this test.
-    is_near_limit: bool = False  # Likewise, but it counts as evidence that the limits are too low.
+    is_near_limit: bool = False  # Some honest turns also get this finding.
 
     def __post_init__(self) -> None:
-        digit_count = 4 if self.is_exact else 2
         for name in ("value", "limit"):
             number = getattr(self, name)
             if not abs(number) <= _MAX_MAGNITUDE:
                 number = math.copysign(_MAX_MAGNITUDE, number)
-            object.__setattr__(self, name, float(f"{number:.{digit_count}g}"))
+            object.__setattr__(self, name, float(f"{number:.4g}"))
 
     @property
     def is_exact(self) -> bool:

@@ -30,7 +30,7 @@ from mirelay.weights.segment import SegmentError, encode_turn
 
 MAX_NORM_RATIO = 1.5
 
-_CONFIDENCE_MARGIN = 10.0
+_CONFIDENCE_MARGIN, _PRECONDITIONED_CONFIDENCE_MARGIN = 12.0, 16.0
 _TURN_COUNT = 2
 _STEP_COUNT = 16  # Momentum has then nearly reached its steady state.
 _HELD_OUT_EXAMPLE_COUNT = 128
@@ -119,7 +119,7 @@ def measure_limits(
         error_factor=select_error_factor(recipe.is_preconditioned, buffer_limits),
         output_layer=output_layer,
         min_confidence=min(statistics.fmean(item.confidence for item in references), 0)
-        - _CONFIDENCE_MARGIN,
+        - (_PRECONDITIONED_CONFIDENCE_MARGIN if recipe.is_preconditioned else _CONFIDENCE_MARGIN),
         slope_deviation=statistics.fmean(item.deviation for item in references),
     )
 

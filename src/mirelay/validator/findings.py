@@ -26,18 +26,9 @@ def convert_finding(task: Task, finding: Finding | None) -> Reason | None:
     if (group := finding.group) is not None:
         names = task.class_names if isinstance(task, ClassifierTask) else ()
         values["class_name"] = names[group] if 0 <= group < len(names) else int(group)
-    if finding.has_recent_source:
-        values["has_recent_source"] = 1
-    if finding.is_inconclusive or finding.is_near_limit:
-        values["is_inconclusive"] = 1
     if finding.is_near_limit:
-        values["is_near_limit"] = 1
+        values |= {"is_inconclusive": 1, "is_near_limit": 1}
     return Reason(finding.reason_code.value, values)
-
-
-def decode_refused_cosine(reason: Reason) -> tuple[float, bool]:
-    """Return `value` and `has_recent_source` of a converted finding. Format 1 has neither."""
-    return float(reason.values.get("value", 1)), "has_recent_source" in reason.values
 
 
 def convert_attack_rates(rates: AttackRates) -> Reason:

@@ -40,9 +40,10 @@ class SteeringRunner:
 
     async def run_job(self, job: Job) -> ReportSteering:
         terms, version = await self._terms.fetch_terms(job), job.turn.parent_version + 1
+        lineage = await self._reader.list_lineage(version, STEERING_INTERVAL + 1)
         versions = [
             (await self._reader.get_weights(record.version, record.weights_hash)).weights
-            for record in await self._reader.list_lineage(version, STEERING_INTERVAL + 1)
+            for record in lineage[:1] + lineage[1:][-1:]  # Those between are not read.
         ]
         runner = self.worker.runner
         recipe, _ = load_turn_settings(runner.task, terms.record)
