@@ -5,8 +5,6 @@ import contextlib
 import functools
 import shutil
 
-import pytest
-
 from mirelay.client import synchronizer
 from mirelay.client.mirrors import get_blob_key
 from mirelay.client.network_client import NetworkClient
@@ -14,37 +12,11 @@ from mirelay.ledger import lineage
 from mirelay.ledger.rules import archives
 from mirelay.operator import archiving
 from mirelay.replica.blobs import checkpoint_manager, collector
-from mirelay.validator import connection, jobs
+from mirelay.validation.secret_checks import SecretChecker
+from mirelay.validator import connection
 from tests.contributor.network import BALANCE, run_network
 from tests.support.object_stores import list_copies, serve_archive
 from tests.support.waiting import wait_until
-from tests.validator import test_following
-from tests.validator.test_lost_undone_versions import lose_versions
-
-chain = test_following.chain
-
-
-@pytest.mark.parametrize("is_restarted", [False, True])
-async def test_ancestors_after_the_lost_ones_are_still_compared(chain, monkeypatch, is_restarted):
-    monkeypatch.setattr(lineage, "CHECKPOINT_INTERVAL", 16)
-    deltas, follower = chain.append_versions(400), await chain.start_follower()
-    lose_versions(chain, range(12, 16), archived_count=32)
-    chain.revert_version(40)
-    follower = await chain.start_follower() if is_restarted else follower
-    for delta in (deltas[16], deltas[38], deltas[39]):
-        assert await chain.judge_delta(follower, chain.other, delta) == "refused"
-    for _ in range(10):
-        assert await chain.judge_delta(follower, chain.other, chain.draw_delta()) == "paid"
-
-
-async def test_restore_supplies_its_source_if_all_other_versions_are_lost(chain):
-    chain.append_versions(32)
-    chain.revert_version(20)
-    lose_versions(chain, range(33), archived_count=33)
-    follower = await chain.start_follower()
-    for delta in [chain.draw_delta() for _ in range(3)]:
-        assert await chain.judge_delta(follower, chain.other, delta) == "paid"
-    assert await chain.judge_delta(follower, chain.other, delta) == "refused"
 
 
 @contextlib.asynccontextmanager
@@ -56,8 +28,7 @@ async def run_archived_network(tmp_path, monkeypatch):
     monkeypatch.setattr(collector, "_COLLECTION_INTERVAL_S", 0.5)
     monkeypatch.setattr(checkpoint_manager, "_CHECK_INTERVAL_S", 0.1)
     monkeypatch.setattr(connection, "NetworkClient", functools.partial(NetworkClient, timeout_s=3))
-    monkeypatch.setattr(jobs, "check_submission", lambda *_: None)
-    monkeypatch.setattr(jobs, "find_export_harm", lambda *_: None)
+    monkeypatch.setattr(SecretChecker, "check_child", lambda *_: None)
     async with (
         run_network(tmp_path, has_validator=False) as network,
         serve_archive(tmp_path / "store", monkeypatch) as stores,

@@ -10,10 +10,9 @@ import pytest
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.validator import lost_versions
 from mirelay.validator.versions import RecentWeights, VersionReader
-from tests.validator import test_following
-from tests.validator.test_lost_undone_versions import lose_versions
+from tests.validator import test_audits
 
-chain = test_following.chain
+chain = test_audits.chain
 VERSION_COUNT = 12
 READ_DELAY_S = 0.1
 
@@ -27,7 +26,7 @@ def reduce_budget(monkeypatch):
 
 async def read_versions(chain, directory, archived_count=128, weights_bytes=1):
     """Read each version with a new reader, and expect its weights."""
-    lose_versions(chain, [], archived_count)
+    chain.archived_count = archived_count
     lost = lost_versions.LostVersions(chain)
     for version in range(VERSION_COUNT):
         reader = VersionReader(chain, directory, RecentWeights(weights_bytes), lost)

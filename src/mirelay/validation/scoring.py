@@ -21,7 +21,7 @@ from mirelay.weights.model_weights import Weights
 
 _ANCHOR_EXAMPLE_COUNT, _PARENT_EXAMPLE_COUNT = 128, 64
 _RIDGE = 0.001  # Added to the Gram matrix of unit deltas, which may be linearly dependent.
-_MAX_COSINE = 0.85
+_MAX_COSINE, _MAX_SPAN_COSINE = 0.85, 0.95
 _MIN_DEVIATION_SHARE = 0.5  # Of the reference turn's. A smaller delta scores proportionally less.
 _PARENT_STANDARD_ERRORS = 1.5
 
@@ -31,7 +31,9 @@ class Measurement(NamedTuple):
 
     sketch: Sketch
     cosine: float
-    """With an earlier delta, or with the span of the recent and the undone ones."""
+    """The largest with any earlier delta."""
+    span_cosine: float
+    """With the span of the recent and the undone ones."""
     slope: float
     repeated_slope: float
     """Along the projection of the delta on that span."""
@@ -45,11 +47,12 @@ class Measurement(NamedTuple):
 
     def compute_score_micros(self) -> int:
         error = math.hypot(self.deviation / math.sqrt(self.example_count), self.projection_error)
-        if not (self.cosine < _MAX_COSINE and self.deviation > 0):
+        is_new = self.cosine < _MAX_COSINE and self.span_cosine < _MAX_SPAN_COSINE
+        if not (is_new and self.deviation > 0):
             return 0
         # The gradient predates the latest turns, so it also favours any imitation of their effect.
         margin = _PARENT_STANDARD_ERRORS * self.parent_deviation / math.sqrt(_PARENT_EXAMPLE_COUNT)
-        slope = min(self.slope - max(self.repeated_slope, 0), self.parent_slope + margin)
+        slope = min(self.slope - self.repeated_slope, self.parent_slope + margin)
         if self.parent_deviation < (minimum := _MIN_DEVIATION_SHARE * self.reference_deviation):
             slope *= self.parent_deviation / minimum
         return convert_to_score_micros(slope / error)
@@ -95,10 +98,8 @@ def measure_turn(
     parent_slopes = measure_slopes(parent, runner.task.compute_losses, _PARENT_EXAMPLE_COUNT)
     return Measurement(
         sketch=sketch,
-        cosine=max(
-            repeated_norm / (float(np.linalg.norm(sketch.whitened)) or 1),
-            history.estimate_max_cosine(sketch, parent_version),
-        ),
+        cosine=history.estimate_max_cosine(sketch, parent_version),
+        span_cosine=repeated_norm / (float(np.linalg.norm(sketch.whitened)) or 1),
         slope=-float(gradient.calibrated @ delta),
         repeated_slope=-float(whitened @ repeated),
         projection_error=repeated_norm * math.sqrt(collision_rate * float(whitened @ whitened)),

@@ -17,7 +17,7 @@ _NOISE_MICROS = (539_828, 185_919, 138_587, 80_867, 36_935, 13_203, 3694, 808, 1
 _MAX_NOISE_PERCENT = 33
 # The exponent and the highest unpaid level. Each shape pays noise less than the preceding one.
 _EVEN_SHAPES = ((2, 0), (3, 0))
-_UNEVEN_SHAPES = ((4, 0), (4, 1), (4, 2), (4, 3), (4, 4))
+_UNEVEN_SHAPES = ((4, 0), (4, 1), (4, 2))
 _SUSPENDED_SHAPE = (4, 8)
 
 _MIN_SAMPLE_SIZE, _MAX_SAMPLE_SIZE = 8, 64
