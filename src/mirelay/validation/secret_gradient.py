@@ -43,7 +43,7 @@ def compute_gradient_interval(secret_data: Dataset, version: int) -> int:
 
 def count_anchor_versions(version: int) -> int:
     """Early versions improve so fast that a long mean would lag behind them."""
-    return min(ANCHOR_VERSION_COUNT, 1 + version // 2)
+    return min(ANCHOR_VERSION_COUNT, 1 + version // 4)
 
 
 def compute_secret_gradient(
