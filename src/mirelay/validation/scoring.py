@@ -12,11 +12,17 @@ import torch
 
 from mirelay.protocol.pay import convert_to_score_micros
 from mirelay.tasks.metric.metric import Metric
+from mirelay.tasks.recipe import RecipeSettings
 from mirelay.tasks.runner import Losses, ModelRunner
 from mirelay.tasks.task import Dataset, LossFunction
 from mirelay.validation.delta_history import DeltaHistory, Sketch
+from mirelay.validation.public_checks import interpolate_weights
 from mirelay.validation.public_limits import GateLimits
-from mirelay.validation.secret_gradient import SecretGradient
+from mirelay.validation.secret_gradient import (
+    SecretGradient,
+    compute_mean_gradient,
+    fit_calibrated_loss,
+)
 from mirelay.weights.model_weights import Weights
 
 _ANCHOR_EXAMPLE_COUNT, _PARENT_EXAMPLE_COUNT = 128, 64
@@ -24,6 +30,7 @@ _RIDGE = 0.001  # Added to the Gram matrix of unit deltas, which may be linearly
 _MAX_COSINE, _MAX_SPAN_COSINE = 0.85, 0.95
 _MIN_DEVIATION_SHARE = 0.5  # Of the reference turn's. A smaller delta scores proportionally less.
 _PARENT_STANDARD_ERRORS = 1.5
+_MIN_OWN_EXAMPLE_COUNT, _OWN_ANCHOR_SHARE = 256, 0.25
 
 
 class Measurement(NamedTuple):
@@ -70,8 +77,19 @@ def measure_turn(
     parent: Weights,
     child: Weights,
     generator: np.random.Generator,
+    recipe: RecipeSettings | None = None,
 ) -> Measurement:
-    """`history` must have every version up to `parent_version`, and is not modified."""
+    """`history` must have every version up to `parent_version`, and is not modified.
+
+    Long turns of a `recipe` without preconditioning soon outdate `gradient`, so they get their own.
+    """
+    if recipe and not recipe.is_preconditioned:
+        count = min(limits.step_count * recipe.batch_size // 4, gradient.example_count)
+        if count >= _MIN_OWN_EXAMPLE_COUNT:
+            anchor = interpolate_weights(parent, gradient.anchor, _OWN_ANCHOR_SHARE)
+            arguments = runner, anchor, secret_data, generator.permutation(len(secret_data))[:count]
+            loss = fit_calibrated_loss(*arguments)
+            gradient = SecretGradient(compute_mean_gradient(*arguments, loss), count, anchor, loss)
     delta = child.parameters - parent.parameters
     sketch = history.create_sketch(metric, delta)
     basis = history.load_basis(sketch, parent_version)

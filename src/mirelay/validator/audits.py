@@ -15,6 +15,7 @@ from mirelay.protocol.commands import ReportAudit
 from mirelay.protocol.records import Turn, Version
 from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.tasks.metric.metric import Metric
+from mirelay.tasks.recipe import RecipeSettings
 from mirelay.validation.delta_history import DeltaHistory
 from mirelay.validation.public_limits import GateLimits
 from mirelay.validation.scoring import measure_turn
@@ -52,6 +53,7 @@ class Auditor:
         limits: GateLimits,
         metric: Metric,
         gradient: SecretGradient,
+        recipe: RecipeSettings | None = None,
     ) -> ReportAudit:
         """`versions` are the turn's parent and child."""
         await self.record_versions(turn.parent_version, metric)
@@ -68,6 +70,7 @@ class Auditor:
                 parent=versions[0],
                 child=versions[1],
                 generator=self._generator,
+                recipe=recipe,
             )
         score_micros, subject_hash = measurement.compute_score_micros(), compute_subject_hash(turn)
         return ReportAudit(turn.turn_id, subject_hash, score_micros, gradient.example_count)
