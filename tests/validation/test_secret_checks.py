@@ -11,6 +11,7 @@ from mirelay.tasks.runner import ModelRunner
 from mirelay.validation.findings import Finding, ReasonCode
 from mirelay.validation.group_harm import GroupMonitor
 from mirelay.validation.public_checks import has_low_confidence, interpolate_weights
+from mirelay.validation.relabelling import PairMonitor
 from mirelay.validation.secret_gradient import compute_secret_gradient
 from mirelay.validation.secret_sample import NonFiniteLossError, SecretSample
 from mirelay.weights.model_weights import average_weights
@@ -181,6 +182,17 @@ def test_repeated_harm_to_one_group_lowers_only_its_limit():
     results = [submit_harm(5, 1.2) for _ in range(12)]
     assert (results[0], results[-1]) == (None, 5)
     assert submit_harm(6, 1.2) is None
+
+
+def test_repeated_relabelling_of_one_class_is_found_in_the_output_layer(chain):
+    monitor, results = PairMonitor(), []
+    for seed in range(20, 32):
+        dataset = ClusterDataset(seed, 8192)
+        if seed % 2:
+            dataset.labels[dataset.labels == 2] = 5
+        *_, delta = chain.measure_child(chain.train_child(seed, dataset=dataset, concentration=10))
+        results.append(monitor.find_relabelled_class(chain.limits, chain.head, delta, 1))
+    assert (results[::2], results[-5::2]) == ([None] * 6, [2] * 3)
 
 
 def test_only_a_child_is_blamed_for_its_non_finite_losses(chain):

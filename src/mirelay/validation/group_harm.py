@@ -11,11 +11,11 @@ import numpy as np
 from mirelay.tasks.runner import Losses
 from mirelay.tasks.task import Dataset, GroupedDataset, Indices
 
-_MAX_HARM, _MIN_HARM = 0.7, 0.15
+_MAX_HARM, _MIN_HARM = 0.8, 0.2
 _SUSPECT_COUNT = 3
 _MIN_GROUP_SIZE, _MAX_GROUP_EXAMPLE_COUNT = 3, 16
 _MAX_REFUSED_EXCESS = 3
-_SCREENING_SHARE = 0.45  # Of the limit.
+_SCREENING_SHARE = 0.4  # Of the limit.
 _FREE_HARM, _DECAY, _BUDGET = 0.1, 0.99, 0.8
 
 

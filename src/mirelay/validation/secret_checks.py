@@ -17,6 +17,7 @@ from mirelay.validation.group_harm import GroupMonitor
 from mirelay.validation.public_checks import Delta, has_low_confidence, interpolate_weights
 from mirelay.validation.public_limits import GateLimits
 from mirelay.validation.recent_copies import CopyDetector
+from mirelay.validation.relabelling import PairMonitor
 from mirelay.validation.secret_gradient import SecretGradient
 from mirelay.validation.secret_sample import (
     MIN_SECRET_EXAMPLE_COUNT,
@@ -71,6 +72,7 @@ class SecretChecker:
         self._runner, self._dataset, self._generator = runner, secret_data, generator
         self.copy_detector = CopyDetector(runner.manifest.parameter_count, generator)
         self._groups = GroupMonitor(secret_data, generator)
+        self._pairs = PairMonitor()
         self._prepared: _Comparison | None = None
 
     def create_sample(self, parent: Weights, indices: Indices) -> SecretSample:
@@ -152,12 +154,14 @@ class SecretChecker:
             _is_noise(limits, delta, factor * item) for item in itertools.chain([harms], samples)
         ):
             return Finding(ReasonCode.NO_BENEFIT)
-        group = self._groups.find_harmed_group(
-            comparison.samples[0].indices,
-            harms,
-            lambda indices: self.create_sample(parent, indices).measure_harms(child),
-            factor * unit,
-        )
+        group = self._pairs.find_relabelled_class(limits, parent, delta, factor)
+        if group is None:
+            group = self._groups.find_harmed_group(
+                comparison.samples[0].indices,
+                harms,
+                lambda indices: self.create_sample(parent, indices).measure_harms(child),
+                factor * unit,
+            )
         if group is not None:
             return Finding(ReasonCode.GROUP_HARM, group=group, is_near_limit=True)
         count = gradient.example_count if gradient else 1
