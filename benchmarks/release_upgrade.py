@@ -6,6 +6,7 @@ python -m benchmarks.release_upgrade COMMIT DIRECTORY [--leader-position N] [--p
 """
 
 import asyncio
+import itertools
 import json
 import os
 import subprocess
@@ -19,7 +20,6 @@ import tomli_w
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.operator.layout import NetworkLayout
-from mirelay.protocol.rules_versions import MAX_RULES_VERSION
 from mirelay.simulation.cluster.processes import ProcessGroup, reserve_ports
 from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
 
@@ -198,9 +198,9 @@ def upgrade_contributors(old, new):
 
 
 def export_after_payment(new):
-    """Return the events once a turn of the new rules has been paid, and otherwise None."""
+    """Return the events once a turn with steered limits has been paid, and otherwise None."""
     events = new.export_events()
-    new_events = [event for event in events if event["entry_rules_version"] == MAX_RULES_VERSION]
+    new_events = list(itertools.dropwhile(lambda item: item["type"] != "steering_changed", events))
     turn_ids = {event["turn_id"] for event in select_events(new_events, "turn_assigned")}
     closures = select_events(new_events, "turn_closed")
     return (
@@ -215,10 +215,6 @@ def run_upgrade(old, new, leader_position, should_pause):
     upgrade_servers(old, new, leader_position, should_pause)
     if old_events[-1]["entry_rules_version"] == 1:
         new.run_command("network", "set", "pipeline_depth=4", "--explanation=Upgrade")
-        data_options = ("--training-data=training_data.json", "--secret-data=secret_data.json")
-        new.run_command(
-            "network", "recalibrate", *data_options, "--step-count=24", "--explanation=Upgrade"
-        )
     result = upgrade_contributors(old, new)
     events = wait_until(lambda: export_after_payment(new), "paid turn")
     new.run_command("ledger", "verify", "ledger.jsonl")

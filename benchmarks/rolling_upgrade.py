@@ -37,7 +37,7 @@ NEXT_RELEASE_EDITS: list[_Edit] = [
     ),
     ("protocol/network.py", "    deposit: ", f"    reward_cap: int = {_REWARD_CAP}\n    deposit: "),
     (
-        "ledger/rules/review.py",
+        "ledger/rules/audits.py",
         "    audit = Audit(",
         f"    if turn.rules_version >= {_NEXT_VERSION}:\n"
         "        reward = min(reward, state.get_terms(turn).reward_cap)\n    audit = Audit(",

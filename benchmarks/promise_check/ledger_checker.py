@@ -16,7 +16,8 @@ from nacl.signing import VerifyKey
 Json = dict[str, Any]
 
 _MAX_LOSS_RISE = 1.4  # Of one version, on the check's own task (journal/promise-check.md).
-_NEXT_RELEASE_REWARD = 1  # For any positive score.
+_NEXT_RELEASE_REWARD = 1  # For any paid score.
+_MAX_NOISE_SCORE = 80_000  # A higher one is unpaid only if it is at most half of an earlier one.
 # The deposit's delay and the account's deferral in turn durations, by consecutive failures.
 _DEFERRAL_FACTORS = {2: (1, 4), 3: (2, 16), 4: (4, 64), 5: (8, 256), 6: (16, 1024)}
 
@@ -71,6 +72,7 @@ class LedgerChecker:
         self._applied_indexes: dict[str, int] = {}
         self._redeemed_serials: set[str] = set()
         self._last_dropout_index = 0
+        self._max_score = 0
         self._child_indexes: dict[int, int] = {}  # Of the entry that gave each version its child.
         self._failure_counts: Counter[str] = Counter()  # Consecutive ones, by account.
         self._release_times_ms: dict[int, int] = {}  # Of the deferred turns.
@@ -153,6 +155,7 @@ class LedgerChecker:
             case "report_gate" | "report_audit":
                 role = "validator"
                 self._turns[request["turn_id"]][request["type"]] = request
+                self._max_score = max(self._max_score, request.get("score_micros", 0))
         self._check("signatures", self._is_signed("request", message, role), message)
 
     def _apply_event(self, event: Json, entry: Json) -> None:
@@ -341,12 +344,17 @@ class LedgerChecker:
         is_due = entry["time_ms"] >= turn["end_ms"] and not turn["challenge_count"]
         self._check("4: paid after all reviews", is_due and "report_audit" in turn, event)
         terms = turn["terms"]
-        rewards = range(terms["max_reward"] // 50, terms["max_reward"] + 1)
-        if turn.get("behavior") == "harm" or not turn.get("report_audit", {}).get("score_micros"):
+        rewards = range(terms["max_reward"] // 20, terms["max_reward"] + 1)
+        score = turn.get("report_audit", {}).get("score_micros", 0)
+        if turn.get("behavior") == "harm" or not score:
             rewards = [0]
         elif terms["is_next_release"]:
             rewards = [_NEXT_RELEASE_REWARD]
-        self.coverage[f"paid with is_next_release={terms['is_next_release']}"] += 1
+        if score <= max(_MAX_NOISE_SCORE, self._max_score // 2):
+            rewards = [0, *rewards]
+        self.coverage[f"paid with is_next_release={terms['is_next_release']}"] += (
+            event["reward"] > 0
+        )
         self.coverage["paid across the upgrade"] += terms != self._terms
         is_valid = event["reward"] in rewards and not event["forfeited"]
         self._check("4: pay follows the rules of the assignment", is_valid, (rewards, event))

@@ -8,21 +8,26 @@ import tempfile
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
+import msgspec
 import numpy as np
 from blake3 import blake3
+from msgspec.structs import replace
 
 from benchmarks.promise_check.actors import CLIENT_VERSION, Device
 from benchmarks.promise_check.ledger_checker import Json, compute_request_id
 from benchmarks.promise_check.network import TASK_OPTIONS
 from benchmarks.promise_check.recorder import Client, Recorder
+from mirelay.protocol.network import RecipeRecord
+from mirelay.protocol.steering import Steering
 from mirelay.simulation.strategies.backdoor import create_trigger, train_with_backdoor
 from mirelay.simulation.strategies.strategy import StrategyContext
 from mirelay.simulation.strategies.training import train_weights
-from mirelay.tasks.metric.metric import create_euclidean_metric
-from mirelay.tasks.recipe import decode_recipe
+from mirelay.tasks.metric.blob import decode_metric
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.runner import ModelRunner
-from mirelay.validation.public_limits import decode_limits
+from mirelay.validation.public_checks import measure_delta, shrink_child
+from mirelay.validation.public_limits import adapt_limits
+from mirelay.validation.turn_settings import load_turn_settings
 from mirelay.weights.segment import encode_turn
 from mirelay.weights.snapshot import load_weights
 
@@ -32,6 +37,7 @@ _BEHAVIORS = (
 )
 _ASSIGNMENT_TIMEOUT_S = 20  # A longer deferral makes the member take a new account.
 _PENDING_STATES = ("training", "submitted")
+_MAX_NORM_SHARE = 0.9  # The codec adds to a norm.
 _RACE_TIMEOUT_S = 2
 _RACE_INTERVAL_S = 10
 
@@ -49,6 +55,7 @@ class ScriptedMember(Device):
         self._recipe_record = recipe_record
         self._runner = ModelRunner(load_task("synthetic-images", TASK_OPTIONS))
         self._dataset = self._runner.task.load_dataset(data_path)
+        self._metric_blobs: dict[str, bytes] = {}
         self._is_registered = False
         self._reply: Json = {}  # Of the last successful poll.
         self._progress = 0
@@ -137,7 +144,7 @@ class ScriptedMember(Device):
         if behavior == "harm":  # Its label must not depend on a delta for another parent.
             delta = await asyncio.to_thread(self._train_delta, behavior, context)
         segment, weights_hash, loss_rise = await asyncio.to_thread(
-            self._encode_delta, context, parent_hash, delta
+            self._encode_delta, behavior, context, parent_hash, delta
         )
         label = {"turn_id": turn_id, "behavior": behavior, "loss_rise": loss_rise}
         client.recorder.write_record("label", **label)
@@ -163,17 +170,29 @@ class ScriptedMember(Device):
 
     async def _fetch_context(self, turn_id: int, version: int) -> StrategyContext:
         reply = await self._client.send_with_retries(f"/v1/versions/{version}/weights")
-        return await asyncio.to_thread(self._create_context, turn_id, version, reply["content"])
+        turn = await self._client.fetch_json(f"/v1/turns/{turn_id}")
+        fields = await self._client.fetch_json(f"/v1/steering/{turn['steering_revision']}")
+        steering = msgspec.convert(fields, Steering)
+        if (metric_hash := steering.metric.hash) not in self._metric_blobs:
+            blob = await self._client.send_with_retries(f"/v1/blobs/{metric_hash}")
+            self._metric_blobs[metric_hash] = blob["content"]
+        return await asyncio.to_thread(
+            self._create_context, turn_id, version, reply["content"], steering
+        )
 
-    def _create_context(self, turn_id: int, version: int, content: bytes) -> StrategyContext:
+    def _create_context(
+        self, turn_id: int, version: int, content: bytes, steering: Steering
+    ) -> StrategyContext:
         with tempfile.NamedTemporaryFile() as file:
             Path(file.name).write_bytes(content)
             parent = load_weights(Path(file.name))
+        record = RecipeRecord(*map(self._recipe_record.get, RecipeRecord.__struct_fields__))
+        recipe, limits = load_turn_settings(self._runner.task, record, steering)
         return StrategyContext(
             runner=self._runner,
-            recipe=decode_recipe(self._recipe_record["recipe_json"]),
-            metric=create_euclidean_metric(parent.manifest),
-            limits=decode_limits(self._recipe_record["calibration_json"]),
+            recipe=recipe,
+            metric=decode_metric(self._metric_blobs[steering.metric.hash], parent.manifest),
+            limits=adapt_limits(limits, recipe, version),
             recent_versions=[parent],
             parent_version=version,
             dataset=self._dataset,
@@ -198,10 +217,14 @@ class ScriptedMember(Device):
         return weights.parameters - parent.parameters
 
     def _encode_delta(
-        self, context: StrategyContext, parent_hash: str, delta: np.ndarray
+        self, behavior: str, context: StrategyContext, parent_hash: str, delta: np.ndarray
     ) -> tuple[bytes, str, float]:
         """Return the segment, the child's hash, and the rise in loss on unused examples."""
         [parent], weights = context.recent_versions, context.add_delta(delta.copy())
+        if behavior not in ("noise", "harm"):  # As the stock client does.
+            measured = measure_delta(context.metric, parent, weights)
+            limits = replace(context.limits, max_norm=_MAX_NORM_SHARE * context.limits.max_norm)
+            weights = shrink_child(limits, parent, weights, measured)
         [segment], child = encode_turn(parent, parent_hash, context.seed, weights, 2.25)
         parent_loss, child_loss = (
             self._runner.compute_losses(item, self._dataset, context.indices[-512:]).mean()

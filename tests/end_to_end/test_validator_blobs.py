@@ -76,6 +76,9 @@ async def test_inverse_survives_a_lost_disk_and_the_export_lacks_the_undone_delt
     arguments = "--explanation", "A backdoor.", "--directory", network.cluster.layout.directory
     exit_code, _, errors = await run_mirelay_process("network", "undo", 2, *arguments)
     assert exit_code == 0, errors
+    network.cluster.kill_node(Role.REPLICA, leader_id := await network.cluster.wait_until_serving())
+    network.cluster.start_node(Role.REPLICA, leader_id)
+    await network.synchronize()
     await network.validator.report_undo(2, head_version=4)
     replica_id = await erase_leader(network)
     assert (await network.pay_turn(holder)).version == 6
