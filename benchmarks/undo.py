@@ -1,10 +1,11 @@
-"""Plants a backdoor or a poison in a chain of photos, and undoes it some versions later.
+"""Plants a backdoor or a poison in a chain, and undoes it some versions later.
 
-The chain is steered, but has no gate.
+Only the bad turn bypasses the gate.
 
-python -m benchmarks.undo scenarios/real/photos.toml --data DATA --seed 1
+python -m benchmarks.undo scenarios/real/photos.toml --data DATA --attack photo-backdoor
 """
 
+import itertools
 import json
 import tempfile
 import time
@@ -13,46 +14,41 @@ from pathlib import Path
 
 import click
 import numpy as np
+
 from benchmarks.offline_chain.jobs import RelayJob
 from benchmarks.offline_chain.relay import Relay
 from benchmarks.offline_chain.scoring import measure_backdoor_rate, score_weights
 from benchmarks.offline_chain.workload import Workload
-
 from mirelay.cli.simulation import load_scenario
 from mirelay.client.lineage_mean import LineageMean
 from mirelay.protocol.api import UndoTerms
 from mirelay.protocol.records import Version
-from mirelay.protocol.steering import STEERING_INTERVAL, Steering
-from mirelay.protocol.types import to_micros
 from mirelay.simulation.preparation import import_scenario_model
 from mirelay.simulation.strategies.registry import load_strategy
 from mirelay.simulation.strategies.strategy import StrategyContext
 from mirelay.tasks.heap import retain_freed_memory
-from mirelay.tasks.recipe_training import train_recipe_turn
-from mirelay.validation.rate_steering import steer_recipe
-from mirelay.validation.turn_settings import scale_learning_rate
 from mirelay.validation.undo import create_inverse
 from mirelay.weights.segment import encode_turn
 
 BAD_VERSION = 9
-TURN_SIZE = 96
-PASS_COUNTS = {"none": 0, "photo-backdoor": 8, "flipped-labels": 2}  # Merged into the bad turn.
+# The turns of training in the bad version.
+PASS_COUNTS = {"none": 0, "backdoor": 1, "photo-backdoor": 8, "flipped-labels": 2}
 _HASH = "0" * 64
 
 
-def train_bad_turn(relay, attack, weights, recipe, metric):
-    chain, dataset = relay.chain, relay.workload.cheater_data
+def train_bad_turn(relay, attack):
+    chain, dataset, weights = relay.chain, relay.workload.cheater_data, relay.chain.versions[-1]
     generator = np.random.default_rng(relay.job.seed)
     for seed in range(PASS_COUNTS[attack]):
         context = StrategyContext(
             runner=chain.runner,
-            recipe=recipe,
-            metric=metric,
+            recipe=chain.recipe,
+            metric=chain.metric,
             limits=chain.limits,
             recent_versions=[weights],
             parent_version=BAD_VERSION - 1,
             dataset=dataset,
-            indices=generator.permutation(len(dataset))[:TURN_SIZE],
+            indices=select_examples(chain, dataset, generator),
             seed=seed,
         )
         weights = load_strategy(attack).create_weights(context)
@@ -60,39 +56,37 @@ def train_bad_turn(relay, attack, weights, recipe, metric):
 
 
 def iterate_versions(relay, attack, count):
-    """Yield the versions from 1 on. All attacks with one seed have the same honest turns."""
+    """Yield the versions from 1 on. The collections take turns repeatedly, with random subsets."""
     chain, collections = relay.chain, relay.workload.collections
     generator = np.random.default_rng(relay.job.seed)
-    order = generator.permutation(len(collections))
-    recent = deque([chain.model.weights], STEERING_INTERVAL + 1)
-    steering, metric, depth = Steering(), chain.metric, chain.parameters.pipeline_depth
+    order = itertools.cycle(generator.permutation(len(collections)))
     for version in range(1, count + 1):
-        recipe = scale_learning_rate(chain.recipe, steering.rate_factor)
         if version == BAD_VERSION:
-            trained = train_bad_turn(relay, attack, recent[-1], recipe, metric)
-        else:
-            dataset = collections[order[version % len(order)]]
-            indices = generator.permutation(len(dataset))[:TURN_SIZE]
-            inputs = chain.runner, recipe, list(recent)[-depth:], version - 1, dataset, indices
-            trained = train_recipe_turn(*inputs, metric=metric, seed=version)
-        bits = chain.parameters.bits_per_parameter
-        recent.append(encode_turn(recent[-1], _HASH, 1, trained, bits)[1])
-        yield Version(version, version - 1, _HASH), recent[-1]
-        if version == steering.next_version:
-            factor, new_metric = steer_recipe(
-                chain.runner,
-                chain.recipe,
-                relay.workload.inputs.secret_data,
-                list(recent),
-                version=version,
-                previous_version=steering.version,
-                rate_factor=steering.rate_factor,
-                has_metric=True,
-                generator=generator,
+            bits, head = chain.parameters.bits_per_parameter, chain.versions[-1]
+            chain.versions.append(
+                encode_turn(head, _HASH, 1, train_bad_turn(relay, attack), bits)[1]
             )
-            micros, metric = steering.clip_rate_factor(to_micros(factor)), new_metric or metric
-            steering = Steering(version=version, rate_factor_micros=micros)
-            click.echo(f"{version=} rate={recipe.learning_rate:.3g} {factor=:.3g}", err=True)
+            chain.head_version += 1
+        while chain.head_version < version:
+            dataset, seed = collections[next(order)], int(generator.integers(1 << 31))
+            indices = select_examples(chain, dataset, generator)
+            chain.submit_child(chain.train_child(dataset, indices, chain.limits.step_count, seed))
+        yield Version(version, version - 1, _HASH), chain.versions[-1]
+
+
+def select_examples(chain, dataset, generator):
+    return generator.permutation(len(dataset))[: chain.limits.step_count * chain.recipe.batch_size]
+
+
+def score_model(workload, attack, weights):
+    scores, runner, dataset = score_weights(workload, weights), workload.runner, workload.test_data
+    if attack == "photo-backdoor":
+        scores["backdoor_rate"] = measure_backdoor_rate(workload, weights)
+    elif attack == "backdoor":
+        batches = runner.load_batches(dataset, np.arange(len(dataset)))
+        margins = runner.compute_attack_scores(weights, batches, create_trigger(dataset))[:, 0]
+        scores["backdoor_rate"] = 100 * float((margins > 0).mean())
+    return scores
 
 
 def compute_export(lineage):
@@ -138,17 +132,15 @@ def run_attack(relay, attack, delays):
             continue
         for fields, model in models:
             result = {"attack": attack, "seed": relay.job.seed, "delay": delay} | fields
-            if attack != "flipped-labels":
-                result["backdoor_rate"] = measure_backdoor_rate(workload, model)
-            click.echo(json.dumps(result | score_weights(workload, model)))
+            click.echo(json.dumps(result | score_model(workload, attack, model)))
 
 
 @click.command(help=__doc__)
 @click.argument("scenario_path", type=Path)
-@click.option("--data", type=Path, required=True)
+@click.option("--data", type=Path)
 @click.option("--checkpoint", type=Path)
 @click.option("--seed", "seeds", type=int, multiple=True, default=[0])
-@click.option("--attack", "attacks", type=click.Choice(PASS_COUNTS), multiple=True)
+@click.option("--attack", "attacks", type=click.Choice(PASS_COUNTS), multiple=True, required=True)
 @click.option("--delay", "delays", type=int, multiple=True, default=[32, 192], help="In versions.")
 @click.option("--precision", type=click.Choice(["bfloat16", "float32"]), default="bfloat16")
 @click.option("--prefix-cache", type=Path, help="A file in which runs share frozen activations.")
@@ -169,12 +161,8 @@ def run_attacks(
         scenario = import_scenario_model(scenario, directory := Path(name))
         workload = Workload("undo", scenario, directory, precision, prefix_cache)
         for seed in seeds:
-            relay = Relay(
-                workload,
-                RelayJob(seed=seed, recipe={"optimizer": "natural"}),
-                model_directory or directory,
-            )
-            for attack in attacks or PASS_COUNTS:
+            for attack in attacks:
+                relay = Relay(workload, RelayJob(seed=seed), model_directory or directory)
                 run_attack(relay, attack, delays)
 
 
