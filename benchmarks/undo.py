@@ -24,6 +24,7 @@ from mirelay.client.lineage_mean import LineageMean
 from mirelay.protocol.api import UndoTerms
 from mirelay.protocol.records import Version
 from mirelay.simulation.preparation import import_scenario_model
+from mirelay.simulation.strategies.backdoor import create_trigger
 from mirelay.simulation.strategies.registry import load_strategy
 from mirelay.simulation.strategies.strategy import StrategyContext
 from mirelay.tasks.heap import retain_freed_memory
