@@ -42,7 +42,8 @@ def fit_parabola(start_loss: float, middle_loss: float, end_loss: float) -> Para
     # After a far too large step, the loss saturates and is concave.
     relative = max(curvature, 2 * (end_loss - start_loss), 0.0) / min_loss
     if curvature <= 0:
-        return Parabola(math.inf if end_loss <= start_loss else 0.0, relative)
+        scale = math.inf if end_loss < start_loss else 0.0 if end_loss > start_loss else 0.5
+        return Parabola(scale, relative)
     return Parabola(max(0.0, 0.5 + (start_loss - end_loss) / curvature), relative)
 
 

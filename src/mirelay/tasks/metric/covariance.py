@@ -5,14 +5,23 @@ from torch import Tensor
 
 from mirelay.tasks.metric.factor import Factor, create_diagonal_factor
 
-_MAX_DENSE_SIZE = 4096  # A larger covariance, such as a vocabulary's, keeps only its diagonal.
+# A larger covariance, such as a vocabulary's, keeps only its diagonal.
+_MAX_DENSE_SIZE, _MAX_DENSE_VALUE_COUNT = 4096, 1 << 28
 _OVERSAMPLING_COUNT = 16
 _POWER_ITERATION_COUNT = 4
 
 
+def select_max_dense_size(sizes: list[int]) -> int:
+    """Bound the memory of all covariances together."""
+    limit = _MAX_DENSE_SIZE
+    while sum(size**2 for size in sizes if size <= limit) > _MAX_DENSE_VALUE_COUNT:
+        limit //= 2
+    return limit
+
+
 class CovarianceSum:
-    def __init__(self, size: int) -> None:
-        self._sum = torch.zeros((size, size) if size <= _MAX_DENSE_SIZE else (size,))
+    def __init__(self, size: int, max_dense_size: int = _MAX_DENSE_SIZE) -> None:
+        self._sum = torch.zeros((size, size) if size <= max_dense_size else (size,))
 
     def add_rows(self, rows: Tensor) -> None:
         self._sum += (rows.T @ rows if self._sum.ndim == 2 else rows.square().sum(dim=0)).cpu()

@@ -8,7 +8,7 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
-from mirelay.tasks.metric.covariance import CovarianceSum
+from mirelay.tasks.metric.covariance import CovarianceSum, select_max_dense_size
 from mirelay.tasks.metric.metric import Metric, TensorMetric, get_matrix_shape
 from mirelay.tasks.metric.settings import DEFAULT_METRIC_SETTINGS, MetricSettings
 from mirelay.tasks.runner import ModelRunner
@@ -61,7 +61,11 @@ class _GradientSums:
     def __init__(self, task: Task, weights: Weights) -> None:
         specs = weights.manifest.get_specs(TensorRole.PARAMETER)
         self.shapes = {spec.name: get_matrix_shape(spec.shape) for spec in specs}
-        self.covariances = {name: [*map(CovarianceSum, item)] for name, item in self.shapes.items()}
+        limit = select_max_dense_size([size for shape in self.shapes.values() for size in shape])
+        self.covariances = {
+            name: [CovarianceSum(size, limit) for size in shape]
+            for name, shape in self.shapes.items()
+        }
         self.transposed_names: list[str] = []
         self._task, self._generator = task, torch.Generator().manual_seed(0)
         self._pending: dict[str, Tensor] = {}
