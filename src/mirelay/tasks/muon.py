@@ -53,15 +53,17 @@ class Muon(Optimizer):
             if min(update.shape) > MAX_ORTHOGONALIZED_RANK:
                 state["vectors"] = _clip_singular_values(update, state.get("vectors"))
             elif (factor := state.get("factor")) is None:
-                update = _orthogonalize(update)
+                update = orthogonalize_matrix(update)
             else:
-                update = _orthogonalize(_multiply(update, factor.T), _WHITENED_ITERATION_COUNT)
+                update = orthogonalize_matrix(
+                    _multiply(update, factor.T), _WHITENED_ITERATION_COUNT
+                )
         update = gradient.copy_(update.view_as(gradient))
         norm = torch.linalg.vector_norm(update).clamp(min=_MIN_NORM)
         matrix.addcdiv_(update, norm, value=-rate * _UPDATE_RMS * math.sqrt(matrix.numel()))
 
 
-def _orthogonalize(matrix: Tensor, iteration_count: int = _ITERATION_COUNT) -> Tensor:
+def orthogonalize_matrix(matrix: Tensor, iteration_count: int = _ITERATION_COUNT) -> Tensor:
     """Move the larger singular values close to 1, and amplify the others."""
     is_tall = matrix.shape[0] > matrix.shape[1]
     linear, cubic, quintic = _NEWTON_SCHULZ_COEFFICIENTS

@@ -6,7 +6,7 @@ from torch.optim import Optimizer
 
 from mirelay.tasks.backend import Backend
 from mirelay.tasks.metric.metric import Metric, TensorMetric
-from mirelay.tasks.muon import _orthogonalize
+from mirelay.tasks.muon import orthogonalize_matrix
 from mirelay.tasks.task import TaskError
 
 
@@ -62,6 +62,6 @@ class PreconditionedOptimizer(Optimizer):
         if not self._is_orthogonalized or gradient.ndim < 2 or not gradient.any():
             return metric.multiply_tensor(gradient, -1)
         whitened = metric.multiply_tensor(gradient, -0.5).flatten(1)
-        result = _orthogonalize(whitened.to(self._dtype)).float()
+        result = orthogonalize_matrix(whitened.to(self._dtype)).float()
         result *= torch.linalg.vector_norm(whitened) / torch.linalg.vector_norm(result)
         return metric.multiply_tensor(result, -0.5).view_as(gradient)

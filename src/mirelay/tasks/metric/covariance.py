@@ -3,12 +3,13 @@
 import torch
 from torch import Tensor
 
-from mirelay.tasks.metric.factor import Factor, create_diagonal_factor
+from mirelay.tasks.metric.factor import Factor, create_diagonal_factor, orthonormalize_columns
 
 # A larger covariance, such as a vocabulary's, keeps only its diagonal.
 _MAX_DENSE_SIZE, _MAX_DENSE_VALUE_COUNT = 4096, 1 << 28
 _OVERSAMPLING_COUNT = 16
 _POWER_ITERATION_COUNT = 4
+_EIGENVALUE_SHIFT = 0.01  # It preserves the rank of a basis. The mean eigenvalue is 1.
 
 
 def select_max_dense_size(sizes: list[int]) -> int:
@@ -50,8 +51,9 @@ class CovarianceSum:
 def _compute_leading_eigenpairs(matrix: Tensor, count: int) -> tuple[Tensor, Tensor]:
     """Use subspace iteration. `torch.svd_lowrank` would share a generator with other threads."""
     generator = torch.Generator().manual_seed(0)
-    basis = torch.randn(len(matrix), count + _OVERSAMPLING_COUNT, generator=generator)
+    column_count = min(count + _OVERSAMPLING_COUNT, len(matrix))
+    basis = torch.randn(len(matrix), column_count, generator=generator)
     for _ in range(_POWER_ITERATION_COUNT):
-        basis = torch.linalg.qr(matrix @ basis).Q
+        basis = orthonormalize_columns(matrix @ basis + _EIGENVALUE_SHIFT * basis)
     values, vectors = torch.linalg.eigh((basis.T @ matrix @ basis).double())
     return values.flip(0)[:count].clamp(min=0).float(), basis @ vectors.flip(1)[:, :count].float()

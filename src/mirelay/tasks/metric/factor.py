@@ -7,6 +7,14 @@ import torch
 from torch import Tensor
 
 
+def orthonormalize_columns(matrix: Tensor) -> Tensor:
+    """Return the nearest such matrix. `qr` takes seconds if threads outnumber the free cores."""
+    matrix = matrix.double()
+    values, vectors = torch.linalg.eigh(matrix.T @ matrix)
+    inverse_root: Tensor = vectors * values.clamp(min=1e-14 * values[-1:]).rsqrt() @ vectors.T
+    return (matrix @ inverse_root).float()
+
+
 @dataclass(frozen=True, eq=False)
 class Factor:
     vectors: Tensor
@@ -18,8 +26,7 @@ class Factor:
     @cached_property
     def _basis(self) -> Tensor:
         # Rounded vectors are not orthonormal, which could make an inverse indefinite.
-        basis: Tensor = torch.linalg.qr(self.vectors.float()).Q.contiguous()
-        return basis
+        return orthonormalize_columns(self.vectors)
 
     def multiply_matrix(self, matrix: Tensor, power: float, dimension: int) -> Tensor:
         """Apply this factor's `power` along `dimension`. The terms cancel, which needs float32."""

@@ -32,6 +32,8 @@ class BackboneTask(PretrainedTask, PhotoClassTask):
         """The task option `learning_rate` is AdamW's, so it selects that optimizer."""
         default_rate = _LORA_LEARNING_RATE if self.options.lora_rank else None
         defaults: dict[str, Any] = {"uses_training_loss": False}
+        if self._view_count == 1:  # No augmentation applies, so `fit_recipe` can skip its trial.
+            defaults["uses_strong_augmentation"] = False
         if rate := self.options.learning_rate or default_rate:
             return defaults | {"optimizer": "adamw", "learning_rate": rate}
         epoch_limit = self.options.epoch_count or 1
