@@ -26,11 +26,11 @@ from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.thread_environment import create_thread_environment
-from mirelay.validation.warmup import CollectionSampler
 from mirelay.validator.usage import load_usage
 from mirelay.weights.segment import encode_turn
 from tests.support.models import create_specification
 from tests.support.networks import connect_network, run_cluster
+from tests.validation.offline_chain import draw_collection
 
 PHOTO_COUNTS = {"secret_data": 1024, "training_data": 2048, "private": 8192}
 
@@ -85,11 +85,10 @@ async def run_benchmark(arguments, directory):
     options = {"preset": arguments.preset, "class_names": class_names}
     runner = ModelRunner(task := load_task("photo-classes", options))
     dataset = task.load_dataset(paths.pop("private"))
-    sampler = CollectionSampler(dataset, generator)
     select_training_backend(runner, runner.create_initial_weights(0), dataset)
 
     def train_turn(parent, turn):
-        indices = sampler.draw_collection(256, 0.3)
+        indices = draw_collection(dataset, 256, 0.3, generator)
         with start_recipe_session(
             runner, recipe, parent, dataset, indices, seed=turn.turn_id
         ) as session:

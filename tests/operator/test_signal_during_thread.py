@@ -54,7 +54,7 @@ async def test_signal_ends_a_command_before_its_thread_returns(network, tmp_path
         (signal.SIGTERM, ("replace", "validator", "0", "--output=output", secret_option)),
         (
             signal.SIGINT,
-            ("recalibrate", "--training-data=new.npy", secret_option, "--explanation=x"),
+            ("set-recipe", secret_option, "--explanation=x"),
         ),
     ):
         process = await asyncio.create_subprocess_exec(

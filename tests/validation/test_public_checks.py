@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from mirelay.contributor.submission import explain_finding
 from mirelay.validation.findings import Finding, ReasonCode
-from mirelay.validation.public_checks import shrink_child
+from mirelay.validation.public_checks import ROUNDING_TOLERANCE, check_public_limits, shrink_child
 from tests.validation.offline_chain import get_chain
 
 
@@ -54,7 +54,7 @@ def test_gate_tolerates_rounding_that_the_self_check_does_not(chain):
     chain, child = chain.copy_chain(), chain.train_child()
     chain.limits = replace(chain.limits, max_norm=0.999 * chain.measure_child(child)[2].norm)
     assert chain.run_self_check(child) is not None
-    assert chain.check_child(child) is None
+    assert not check_public_limits(chain.limits, *chain.measure_child(child), ROUNDING_TOLERANCE)
 
 
 @pytest.mark.parametrize(

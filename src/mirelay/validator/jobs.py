@@ -95,8 +95,9 @@ class JobRunner:
         gradient = await self._gradients.find_gradient(
             worker, version, _MAX_GRADIENT_INTERVAL_COUNT
         ) or await self._gradients.refresh_gradient(worker, version)
+        recipe, _ = terms.load_settings(worker.runner.task, version)
         return await self._auditor.audit_turn(
-            turn, worker, (parent, child), limits, terms.metric, gradient
+            turn, worker, (parent, child), limits, terms.metric, gradient, recipe
         )
 
     async def _test_harm(self, job: Job) -> tuple[bool, Reason]:

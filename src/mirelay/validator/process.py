@@ -25,7 +25,7 @@ from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Genesis, TaskSpecification
 from mirelay.protocol.node_config import ValidatorConfig
-from mirelay.protocol.rules_versions import UpgradeRequiredError
+from mirelay.protocol.rules_versions import MIN_RULES_VERSION, UpgradeRequiredError
 from mirelay.protocol.signing import SigningKey
 from mirelay.storage.files import lock_directory
 from mirelay.storage.keys import load_key
@@ -371,6 +371,8 @@ class _Validator:
 async def _wait_for_task(client: NetworkClient, directory: Path) -> TaskSpecification:
     while True:
         try:
+            if (await client.get_status()).rules_version < MIN_RULES_VERSION:
+                raise NetworkUnavailableError("their leader has not upgraded the ledger's rules")
             await fetch_frozen_blobs(client, directory)
             return await fetch_task(client, directory)
         except NetworkUnavailableError as error:
