@@ -14,7 +14,6 @@ import mirelay
 from mirelay.operator.genesis import checks
 from mirelay.operator.genesis.directories import (
     estimate_network,
-    find_cache_directory,
     stage_network,
     write_directories,
 )
@@ -27,7 +26,12 @@ from mirelay.operator.genesis.inputs import (
 from mirelay.operator.genesis.model import InitialModel
 from mirelay.operator.genesis.phases import PhaseRunner
 from mirelay.operator.genesis.process_check import check_new_process
-from mirelay.operator.genesis.staging import pack_directory, stage_inputs
+from mirelay.operator.genesis.staging import (
+    create_work_directory,
+    find_cache_directory,
+    pack_directory,
+    stage_inputs,
+)
 from mirelay.operator.layout import NetworkLayout
 from mirelay.operator.secret_check import (
     list_checked_indices,
@@ -40,6 +44,8 @@ from mirelay.tasks.backend_selection import select_training_backend
 from mirelay.tasks.registry import find_task_source
 from mirelay.tasks.source_imports import compute_import_hashes
 from mirelay.weights.manifest import Manifest
+
+_SECRET_EXAMPLES_PER_TURN = 7, 3  # Measured on photos (journal/init-phases.md).
 
 _logger = logging.getLogger(__name__)
 
@@ -74,7 +80,7 @@ def check_network(
 ) -> Manifest:
     """Run only the checks of `initialize_network`, and return the model's manifest."""
     phases = phases or PhaseRunner()
-    with tempfile.TemporaryDirectory() as name, stage_inputs(specification) as specification:
+    with create_work_directory() as name, stage_inputs(specification) as specification:
         specification, inputs = _load_checked_inputs(specification, Path(name), phases)
         _check_secret_data(specification, inputs, phases)
     return inputs.weights.manifest
@@ -127,6 +133,13 @@ def _check_secret_data(
         "Checking secret_data",
         len(list_checked_indices(inputs.secret_data)),
         lambda: checks.check_secret_data(specification, inputs),
+    )
+    count = len(inputs.secret_data)
+    _logger.info(
+        "%d secret examples tell an ordinary turn from noise for roughly %d to %d turns, or fewer "
+        "if version 0 is nearly perfect. Then pay falls. Twice as many last twice as long.",
+        count,
+        *(count // item for item in _SECRET_EXAMPLES_PER_TURN),
     )
 
 

@@ -1,6 +1,5 @@
 """Writes a network: its authority, keys, genesis record and one directory per process."""
 
-import os
 import tempfile
 from collections.abc import Mapping
 from contextlib import AbstractContextManager
@@ -12,11 +11,11 @@ from msgspec import UNSET
 from mirelay.ledger.machine import create_genesis_entry
 from mirelay.operator.estimates import DailyEstimate, estimate_day
 from mirelay.operator.genesis.model import InitialModel
+from mirelay.operator.genesis.staging import find_cache_directory
 from mirelay.operator.genesis_weights import write_genesis_weights
 from mirelay.operator.layout import (
     NetworkLayout,
     OperatorConfig,
-    get_initialization_record_directory,
 )
 from mirelay.operator.minimum_turn import fit_default_timeout, save_minimum_turn_ms
 from mirelay.operator.node_files import NodeWriter
@@ -75,13 +74,6 @@ def write_network(
 
 def stage_network(output_directory: Path) -> AbstractContextManager[Path]:
     return stage_directory(output_directory, record_directory=find_cache_directory())
-
-
-def find_cache_directory() -> Path | None:
-    """A service account can have no writable home directory."""
-    directory = get_initialization_record_directory()
-    existing = next(filter(os.path.exists, (directory, *directory.parents)))
-    return directory if os.access(existing, os.W_OK) else None
 
 
 def write_directories(

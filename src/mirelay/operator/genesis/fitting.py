@@ -27,8 +27,9 @@ from mirelay.validation.rate_steering import METRIC_EXAMPLE_COUNT, find_initial_
 from mirelay.validation.references import measure_limits
 from mirelay.weights.model_weights import Array, FloatArray, Weights
 
+_FIRST_METRIC_EXAMPLE_COUNT = 256  # Only version 0 is trained in that metric.
 _MAX_HEAD_EXAMPLE_COUNT = 4096  # With more, version 0 trains the other layers too.
-_RATE_COST, _LIMITS_COST, _TYPICAL_EPOCH_COUNT = 4000, 1280, 4  # Typical values, for the progress.
+_RATE_COST, _LIMITS_COST, _TYPICAL_EPOCH_COUNT = 1536, 1280, 3  # Typical values, for the progress.
 
 
 def fit_initial_model(
@@ -98,7 +99,9 @@ class ModelFitter:
             if len(sample) == len(indices):
                 return recipe, weights, summary
         if recipe.is_preconditioned:
-            recipe, metric = self.fit_optimizer(recipe, weights, "the initial weights")
+            recipe, metric = self.fit_optimizer(
+                recipe, weights, "the initial weights", _FIRST_METRIC_EXAMPLE_COUNT
+            )
         trainer = InitialTrainer(runner, recipe, training_data, secret_data, metric)
         max_step_count = math.ceil(
             self._training_share * self._specification.count_initial_steps(step_count)
@@ -107,15 +110,19 @@ class ModelFitter:
         return recipe, *self._run_training_phase(
             "Training version 0",
             (1 + TRAINING_COST) * example_count + EVALUATION_EXAMPLE_COUNT,
-            partial(trainer.train_weights, weights, indices, max_step_count),
+            partial(trainer.train_weights, weights, indices, max_step_count, is_pretrained),
         )
 
     def fit_optimizer(
-        self, recipe: RecipeSettings, weights: Weights, weights_label: str
+        self,
+        recipe: RecipeSettings,
+        weights: Weights,
+        weights_label: str,
+        example_count: int = METRIC_EXAMPLE_COUNT,
     ) -> tuple[RecipeSettings, Metric]:
         """Measure the metric and, unless the operator has set it, a preconditioned rate."""
         runner, dataset, generator = self._runner, self._secret_data, self._create_generator()
-        indices = generator.permutation(len(dataset))[:METRIC_EXAMPLE_COUNT]
+        indices = generator.permutation(len(dataset))[:example_count]
         blob = self._run_phase(
             f"Measuring the metric at {weights_label}",
             len(indices),

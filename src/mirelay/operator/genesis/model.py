@@ -20,8 +20,3 @@ class InitialModel:
     training: TrainingSummary | None = None
     minimum_turn_ms: int = 0  # Of the steps for the task's `min_example_count`.
     metric_blob: bytes | None = None  # Without one, the metric is Euclidean.
-
-    @property
-    def calibration(self) -> GateLimits:
-        """For the modules that do not read `limits` yet."""
-        return self.limits

@@ -7,12 +7,12 @@ import os
 import pickle
 import subprocess
 import sys
-import tempfile
 from pathlib import Path
 
 import numpy as np
 
 from mirelay.operator.genesis.inputs import TrainingInputs, load_specified_task
+from mirelay.operator.genesis.staging import create_work_directory
 from mirelay.operator.specification import NetworkSpecification
 from mirelay.protocol.config_files import ConfigError
 from mirelay.tasks.random_state import GlobalRandomState
@@ -29,7 +29,7 @@ def check_new_process(
     specification: NetworkSpecification, inputs: TrainingInputs, weights: Weights
 ) -> None:
     """Require that process to get this process's fingerprint, and its losses of `weights`."""
-    with tempfile.TemporaryDirectory() as name:
+    with create_work_directory() as name:
         save_weights(weights, Path(name, "weights"))
         process = subprocess.run(
             [sys.executable, "-P", "-m", __name__, name],

@@ -1,10 +1,12 @@
 """Converts the operator's inputs to the files that other machines receive."""
 
 import logging
+import os
 import pkgutil
+import secrets
 import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -12,9 +14,10 @@ from msgspec.structs import replace
 
 from mirelay.operator.genesis.defaults import complete_specification
 from mirelay.operator.genesis.inputs import load_dataset, load_specified_task
-from mirelay.operator.layout import TASK_FILE
+from mirelay.operator.layout import TASK_FILE, get_initialization_record_directory
 from mirelay.operator.specification import NetworkSpecification
 from mirelay.protocol.config_files import ConfigError
+from mirelay.storage.directories import record_temporary_paths
 from mirelay.tasks.packs import convert_write_error
 from mirelay.tasks.pretrained.sources import ModelSource, download_model
 from mirelay.tasks.recipe import create_recipe
@@ -25,6 +28,24 @@ from mirelay.tasks.task import PackingTask, Task, TaskError
 _logger = logging.getLogger(__name__)
 
 
+def find_cache_directory() -> Path | None:
+    """A service account can have no writable home directory."""
+    directory = get_initialization_record_directory()
+    existing = next(filter(os.path.exists, (directory, *directory.parents)))
+    return directory if os.access(existing, os.W_OK) else None
+
+
+@contextmanager
+def create_work_directory() -> Iterator[str]:
+    """After a kill, the next `network` command deletes it. It can hold a whole model."""
+    prefix = f"mirelay-init-{secrets.token_hex(4)}"
+    with ExitStack() as stack:
+        if cache_directory := find_cache_directory():
+            path = Path(tempfile.gettempdir(), prefix)
+            stack.enter_context(record_temporary_paths(cache_directory, path))
+        yield stack.enter_context(tempfile.TemporaryDirectory(prefix=prefix))
+
+
 @contextmanager
 def stage_inputs(specification: NetworkSpecification) -> Iterator[NetworkSpecification]:
     """Yield a specification with a temporary task file and a converted pretrained model.
@@ -32,7 +53,7 @@ def stage_inputs(specification: NetworkSpecification) -> Iterator[NetworkSpecifi
     Training then uses exactly what is pinned and distributed, even if the originals change.
     """
     specification.check_data_paths()
-    with tempfile.TemporaryDirectory() as name:
+    with create_work_directory() as name:
         if specification.task_file is not None:
             task_file = Path(name, TASK_FILE)
             task_file.write_bytes(read_file_source(specification.task_file).content)
@@ -73,7 +94,7 @@ def _select_options(specification: NetworkSpecification, options: dict[str, Any]
         return {}
     batch_size = create_recipe(task, specification.recipe, is_pretrained=True).batch_size
     selection = trained_modules.select_trained_modules(specification, costs, batch_size)
-    _logger.warning("%s", selection.explanation)  # The default level hides information.
+    _logger.info("%s", selection.explanation)
     return selection.task_options
 
 

@@ -102,6 +102,8 @@ def select_trained_modules(
         options["lora_rank"] = _LORA_RANK
         subject = f"adapters in {subject}, because one whole block is too large to upload"
     explanation = f"Turns train {subject}."
+    if uses_adapters:
+        explanation += " In a chat model, adapters had a third of the gain of whole blocks."
     if block_count < len(costs):
         explanation += (
             f" Another block would exceed {limits[block_count]}. On CIFAR-100, each doubling "

@@ -23,7 +23,6 @@ _INTERVAL_SHARE = 1 / 3  # Of the preceding steps.
 _SNAPSHOTS_PER_INTERVAL = 8
 _DECODED_EXAMPLE_COUNT = 128
 _NEW_HEAD_SCALE = 0.5  # A chain ends a point higher from an underconfident head.
-_MAX_UNIMPROVED_INTERVAL_COUNT = 2
 
 
 @dataclass(frozen=True)
@@ -58,6 +57,7 @@ class InitialTrainer:
         weights: Weights,
         indices: Indices,
         max_step_count: int,
+        is_pretrained: bool = False,
     ) -> tuple[Weights, TrainingSummary]:
         """Return the mean weights of the interval with the lowest held-out loss, or `weights`.
 
@@ -69,10 +69,11 @@ class InitialTrainer:
         best_quality, unimproved_count = self._evaluate_quickly(weights), 0
         if math.isnan(best_quality.loss):  # An untrained model can overflow.
             best_quality = Quality(math.inf, best_quality.accuracy)
+        max_unimproved_count = 1 if is_pretrained else 2  # Random weights can start on a plateau.
         min_length = EVALUATION_EXAMPLE_COUNT / recipe.batch_size
         arguments = self.runner, recipe, weights, self.training_data, indices
         with start_recipe_session(*arguments, seed=0, metric=self.metric) as session:
-            while unimproved_count < _MAX_UNIMPROVED_INTERVAL_COUNT and (
+            while unimproved_count < max_unimproved_count and (
                 remaining_count := max_step_count - session.step_count
             ):
                 length = math.ceil(max(min_length, _INTERVAL_SHARE * session.step_count))
