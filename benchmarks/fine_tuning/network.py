@@ -75,6 +75,8 @@ class Network:
             self.run_command("join", invite, "--voucher", voucher, *state)
             arguments = "contribute", path, "--once", "--threads", thread_count, *state
             results[path] = self.measure_command(state[1], *arguments)
+            if "Traceback" in (log := (self.directory / f"{state[1]}.log").read_text()):
+                raise RuntimeError(log)
             for item in (self.directory / state[1]).rglob("*"):
                 if item.is_file() and item.stat().st_size > 1_000_000:  # Downloaded weights.
                     item.unlink()

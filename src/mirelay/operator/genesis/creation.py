@@ -45,7 +45,7 @@ from mirelay.tasks.registry import find_task_source
 from mirelay.tasks.source_imports import compute_import_hashes
 from mirelay.weights.manifest import Manifest
 
-_SECRET_EXAMPLES_PER_TURN = 7, 3  # Measured on photos (journal/init-phases.md).
+_SECRET_EXAMPLES_PER_TURN = 7, 3  # From one offline chain (journal/init-phases.md).
 
 _logger = logging.getLogger(__name__)
 
@@ -136,8 +136,8 @@ def _check_secret_data(
     )
     count = len(inputs.secret_data)
     _logger.info(
-        "%d secret examples tell an ordinary turn from noise for roughly %d to %d turns, or fewer "
-        "if version 0 is nearly perfect. Then pay falls. Twice as many last twice as long.",
+        "%d secret examples may tell an ordinary turn from noise for %d to %d turns, or far fewer "
+        "if version 0 is nearly perfect. Then pay falls. Twice as many last about twice as long.",
         count,
         *(count // item for item in _SECRET_EXAMPLES_PER_TURN),
     )

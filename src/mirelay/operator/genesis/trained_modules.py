@@ -74,7 +74,7 @@ def select_trained_modules(
 ) -> Selection:
     """More blocks learn more, so take as many as fit, and at least one.
 
-    Adapters learn less than their blocks. They replace a block whose upload exceeds an interval.
+    Adapters save bytes, but no time. They replace a block whose upload exceeds an interval.
     """
     parameters = specification.create_uncalibrated_parameters()
     interval_bits = specification.uplink_mbit_s * 1000 * parameters.interval_ms
@@ -102,8 +102,6 @@ def select_trained_modules(
         options["lora_rank"] = _LORA_RANK
         subject = f"adapters in {subject}, because one whole block is too large to upload"
     explanation = f"Turns train {subject}."
-    if uses_adapters:
-        explanation += " In a chat model, adapters had a third of the gain of whole blocks."
     if block_count < len(costs):
         explanation += (
             f" Another block would exceed {limits[block_count]}. On CIFAR-100, each doubling "
