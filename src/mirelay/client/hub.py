@@ -38,5 +38,6 @@ def _glob_cache(repository: str, pattern: str) -> list[Path]:
 
 def _import_hub() -> Any:
     with contextlib.suppress(ImportError):
+        importlib.import_module("huggingface_hub.constants")  # The package does not load it.
         return importlib.import_module("huggingface_hub")
     return None
