@@ -122,8 +122,8 @@ async def test_photos_recorded_by_thumbnail_hash_stay_used(tmp_path, monkeypatch
         "trainer.load_pinned_task": lambda *_: MaskedPhotoTask(OPTIONS),
         "trainer.ModelRunner": lambda task: SimpleNamespace(task=task),
         "work.MIN_EXAMPLE_COUNT": 1,
-        "trainer.Trainer.warm_up": lambda *_: None,
         "worker.fetch_task": AsyncMock(),
+        "worker.Worker.measure_practice_budget": AsyncMock(),
         "worker.find_trusted_task_file": lambda *_: None,
     }.items():
         monkeypatch.setattr(f"mirelay.contributor.{name}", replacement)

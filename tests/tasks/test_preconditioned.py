@@ -9,12 +9,15 @@ from msgspec.structs import replace
 
 from mirelay.tasks.backend import Backend
 from mirelay.tasks.metric.measurement import measure_metric
+from mirelay.tasks.metric.settings import MetricSettings
 from mirelay.tasks.recipe import create_recipe
 from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session, train_recipe_turn
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import TaskError
+from tests.tasks.test_chat import import_chat
 from tests.tasks.test_recipe import ClusterDataset
+from tests.tasks.test_speech import import_speech
 
 DATASET = ClusterDataset(1600)
 
@@ -108,3 +111,34 @@ def test_negative_loss_names_the_alternative():
         pytest.raises(TaskError, match="optimizer='adamw'"),
     ):
         session.run_step()
+
+
+@pytest.mark.parametrize("model_type", ["llama", "gpt2", "whisper"])
+@pytest.mark.parametrize("precision", ["float32", "bfloat16"])
+def test_default_recipe_trains_a_sequence_model(tmp_path, model_type, precision):
+    runner, weights, dataset = (
+        import_speech(tmp_path)
+        if model_type == "whisper"
+        else import_chat(tmp_path, {"model_type": model_type})
+    )
+    runner.training_backend = runner.evaluation_backend = Backend(precision=precision)
+    recipe, indices = create_recipe(runner.task), np.arange(len(dataset))
+    assert recipe.optimizer == "whitened-muon"
+    metric = measure_metric(runner, weights, dataset, indices)
+    recipe = replace(recipe, learning_rate=0.03)
+    trained = train_recipe_turn(runner, recipe, [weights], 0, dataset, indices, metric=metric)
+    before, after = (runner.compute_mean_loss(item, dataset) for item in (weights, trained))
+    assert 1 - after / before == pytest.approx(0.03, rel=0.3)
+
+
+def test_inputs_of_a_conv1d_are_its_rows(tmp_path):
+    runner, weights, dataset = import_chat(tmp_path, {"model_type": "gpt2"})
+    settings = MetricSettings(output_strength=0)
+    metric = measure_metric(runner, weights, dataset, np.arange(len(dataset)), settings)
+    rows, columns, _ = metric.tensors["transformer.h.2.mlp.c_fc.weight"]
+    assert rows.values.max() > columns.values.max() == 1
+
+
+def test_rate_without_an_optimizer_selects_adamw(tmp_path):
+    recipe = create_recipe(import_chat(tmp_path)[0].task, {"learning_rate": 1e-4})
+    assert (recipe.optimizer, recipe.rebase_alpha) == ("adamw", 0.7)

@@ -22,9 +22,14 @@ _PRECONDITIONED_OPTIMIZERS = "natural", "whitened-muon"
 _PRECONDITIONED_DEFAULTS = {
     "learning_rate": 1.0,
     "warmup_step_count": 1,
-    "decay_version_count": 1 << 20,
+    "decay_version_count": 1 << 20,  # Validators steer the rate instead.
     "rebase_alpha": 1.0,
 }
+OPTIMIZER_SPECIFIC_KEYS = (
+    *_PRECONDITIONED_DEFAULTS,
+    *("update_example_count", "epoch_limit", "distillation_weight"),
+)
+"""Their values do not carry over between a preconditioned optimizer and another one."""
 
 _Count = Annotated[int, Meta(ge=1, le=1 << 20)]
 
@@ -33,7 +38,11 @@ class RecipeSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw
     """Stored in the ledger as JSON. journal/recipe.md has the measurements for the defaults."""
 
     optimizer: Literal["task", "adamw", "muon", "natural", "whitened-muon"]
-    """`task` is the optimizer of the task's own `TrainingRecipe`. The last two use the metric."""
+    """`task` is the optimizer of the task's own `TrainingRecipe`. The last two use the metric.
+
+    `natural` is faster than `whitened-muon` and reveals less, but is no default, because skewed
+    collections cost it 1 to 6 points. It ties with many classes (journal/preconditioned-recipe.md).
+    """
     learning_rate: Annotated[float, Meta(gt=0, le=100)] | None = None
     """The rate at version 0. None keeps the rates of the task's own optimizer."""
     batch_size: _Count = 32

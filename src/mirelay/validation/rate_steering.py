@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from mirelay.protocol.steering import STEERING_INTERVAL
 from mirelay.tasks.metric.measurement import measure_metric
 from mirelay.tasks.metric.metric import Metric
 from mirelay.tasks.recipe import RecipeSettings
@@ -15,7 +16,6 @@ from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset, Indices
 from mirelay.weights.model_weights import Weights, average_weights
 
-STEERING_INTERVAL = 8
 METRIC_EXAMPLE_COUNT = 1024
 
 _MAX_MULTIPLIER = 2.0
