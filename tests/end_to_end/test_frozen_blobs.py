@@ -17,10 +17,12 @@ from mirelay.operator.publishing import Publisher
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig
+from mirelay.protocol.tokens import encode_invite
 from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.simulation.cluster.local import reserve_replicas
 from mirelay.storage.blobs import get_blob_path, has_file_hash
 from mirelay.weights.snapshot import load_weights
+from tests.support.commands import run_mirelay_process
 from tests.support.faults import flip_bit
 from tests.support.models import create_specification, create_stub_model
 from tests.support.networks import connect_network, run_cluster
@@ -164,6 +166,17 @@ async def test_client_reuses_only_intact_local_copies(start_network, tmp_path):
         assert await check_new_client(network, directory) == size_bytes
     assert await check_new_client(network, directory) == 0
     assert cached_path.exists()
+
+
+async def test_new_process_reads_the_hub_cache(start_network, tmp_path, monkeypatch):
+    network, path = await start_network(), tmp_path / "export.safetensors"
+    write_hub_file(tmp_path / "cache")
+    monkeypatch.setenv("HF_HUB_CACHE", str(tmp_path / "cache"))
+    monkeypatch.setenv("HF_HUB_OFFLINE", "1")
+    list_blob_paths(network, 0)[0].unlink()
+    arguments = "--version", "0", "--invite", encode_invite(network.invite), "-o", path
+    assert (await run_mirelay_process("model", "export", *arguments))[0] == 0
+    assert_equal_tensors(load_weights(path).frozen, create_frozen_weights().frozen)
 
 
 async def test_download_resumes_on_the_hub_and_survives_its_wrong_bytes(start_network, tmp_path):
