@@ -48,4 +48,4 @@ def _fit_output_layer(workload):
     features = (
         compute_features(runner, weights, name, item, np.arange(len(item))) for item in datasets
     )
-    return fit_head(weights, name, *features)
+    return fit_head(weights, name, *features, new_head_scale=0.5)
