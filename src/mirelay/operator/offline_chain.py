@@ -151,6 +151,7 @@ class OfflineChain:
             self.runner,
             self._secret_data,
             self._history,
+            recipe=self.recipe,
             limits=self.limits,
             metric=self.metric,
             gradient=self._gradient,
