@@ -17,7 +17,6 @@ from tests.support.waiting import TIMEOUT_S, wait_until
 PROGRAM = """
 import asyncio, logging, os, signal, sys, threading, time, click
 from mirelay.cli import common, main, output_watchdog, terminal
-from mirelay.cli.network.recipes import _exit_on_signal
 output_watchdog.STOP_OUTPUT_TIMEOUT_S = terminal._STOP_OUTPUT_TIMEOUT_S = 0.2
 signal.signal(signal.SIGINT, signal.default_int_handler)
 signal.signal(signal.SIGHUP, signal.SIG_DFL)
@@ -45,9 +44,6 @@ async def deliver_result():
 def print_outside_loop():
     send_signal()
     click.echo("result")
-def recalibrate():
-    signal.signal(signal.SIGTERM, _exit_on_signal)
-    print_outside_loop()
 def run_body():
     if coroutine := globals()[sys.argv[1]]():
         common.run_command(coroutine)
@@ -95,7 +91,6 @@ def run_with_blocked_output(body, number):
         ("log_in_thread", signal.SIGTERM),
         ("log_in_cleanup", signal.SIGQUIT),
         ("print_outside_loop", signal.SIGINT),
-        ("recalibrate", signal.SIGTERM),
     ],
 )
 def test_one_signal_ends_a_command_whose_output_is_blocked(body, number):

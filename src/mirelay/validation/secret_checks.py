@@ -34,6 +34,8 @@ _MIN_SLOPE, _SLOPE_AT_CAP, _MAX_SLOPE = -2.2, 2.0, 3.0
 _SMALL_DELTA_CREDIT = 1.5
 _ACCEPTED_Z_SCORE, _REFUSED_Z_SCORE, _CONCLUSIVE_Z_SCORE = -1.2, 1.5, 4.0
 
+# At a fixed rate, a turn that corrects an oscillation is often uphill at the anchor.
+_UNSTEERED_ASCENT_SHARE = 0.2
 _TYPICAL_NORM_RATIO = 0.8  # Of a skewed turn to the reference turns.
 # In deviations of the reference turns.
 _MAX_HARM, _MAX_EXCUSED_HARM, _FORFEIT_HARM = 0.4, 1.2, 3.0
@@ -160,10 +162,12 @@ class SecretChecker:
                 comparison.samples[0].indices,
                 harms,
                 lambda indices: self.create_sample(parent, indices).measure_harms(child),
-                factor * unit,
+                factor * unit * min(limits.error_factor, 2),
             )
         if group is not None:
             return Finding(ReasonCode.GROUP_HARM, group=group, is_near_limit=True)
+        if limits.error_factor > 1 and decrease < 0:
+            decrease *= _UNSTEERED_ASCENT_SHARE
         count = gradient.example_count if gradient else 1
         error = max(
             limits.compute_slope_error(delta.norm, count), float(harms.std()) / math.sqrt(count)
