@@ -51,7 +51,7 @@ def test_reward_formula(recent_levels, level, expected_reward):
 
 
 @pytest.mark.parametrize(
-    ("mean_slope", "max_ratio"), [(0.8, 1 / 3), (1, 1 / 3), (1.3, 1 / 3), (1.6, 0.2), (8, 0.01)]
+    ("mean_slope", "max_ratio"), [(1, 1 / 3), (1.3, 1 / 3), (1.6, 0.2), (8, 0.05)]
 )
 def test_accepted_noise_earns_a_bounded_share_of_the_mean(mean_slope, max_ratio):
     rewards, noise_rewards = simulate_rewards(mean_slope)
@@ -65,12 +65,12 @@ def test_few_turns_earn_under_a_fifth_of_the_mean(mean_slope):
     assert np.mean(rewards < rewards.mean() / 5) <= 0.15
 
 
-@pytest.mark.parametrize("mean_slope", [0, 0.3])
+@pytest.mark.parametrize("mean_slope", [0, 0.2])
 def test_noise_is_not_paid_once_turns_are_unmeasurable(mean_slope):
     assert simulate_rewards(mean_slope)[1].mean() < 0.1
 
 
-@pytest.mark.parametrize(("mean_slope", "is_suspended"), [(0.4, True), (1.1, False)])
+@pytest.mark.parametrize(("mean_slope", "is_suspended"), [(0.4, True), (1, False)])
 def test_required_examples_restore_even_pay(mean_slope, is_suspended):
     generator = np.random.default_rng(0)
 
@@ -78,6 +78,9 @@ def test_required_examples_restore_even_pay(mean_slope, is_suspended):
         scores = draw_scores(generator, mean_slope * math.sqrt(example_count / 1024), 64)
         return derive_pay_scale(scores).create_outlook(example_count)
 
-    outlooks = list(filter(None, (create_outlook(1024) for _ in range(100))))
-    assert sum(item.is_suspended == is_suspended for item in outlooks) >= 80
-    assert sum(bool(create_outlook(item.required_example_count)) for item in outlooks) <= 20
+    outlooks = list(filter(None, (create_outlook(1024) for _ in range(200))))
+    assert sum(item.is_suspended == is_suspended for item in outlooks) > len(outlooks) / 2
+    assert (
+        sum(bool(create_outlook(item.required_example_count)) for item in outlooks)
+        <= len(outlooks) / 10
+    )

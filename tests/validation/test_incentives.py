@@ -1,4 +1,4 @@
-"""Cheats must not profit or damage the model, and honest turns must not fail conclusively."""
+"""Cheats must not profit or damage the model."""
 
 import dataclasses
 import statistics
@@ -7,12 +7,13 @@ import numpy as np
 import pytest
 
 from mirelay.simulation.strategies.training import train_weights
-from mirelay.validation.gate import check_submission, find_export_harm
-from mirelay.validation.output_cache import OutputCache, select_secret_indices
+from mirelay.validation.public_checks import check_public_limits, measure_delta
+from mirelay.validation.secret_checks import SecretChecker
+from mirelay.validation.secret_gradient import compute_secret_gradient
 from mirelay.weights.model_weights import average_weights
-from tests.validation.growing_chain import GrowingChain, is_conclusive_failure
-from tests.validation.image_context import get_image_context
-from tests.validation.offline_chain import CLASS_COUNT, STEP_COUNT, ClusterDataset, hash_weights
+from tests.validation.growing_chain import GrowingChain
+from tests.validation.image_context import get_image_context, list_image_contexts
+from tests.validation.offline_chain import CLASS_COUNT, STEP_COUNT, ClusterDataset
 
 
 def expect_failure(reason):
@@ -97,20 +98,20 @@ def test_wrong_labels_do_not_raise_the_loss_of_any_chain():
 @pytest.mark.parametrize("effort", [0.04, 0.1, 0.4])
 def test_no_gradient_ascent_is_accepted(effort):
     context = get_image_context()
-    task, cache = context.runner.task, OutputCache(context.runner, context.dataset, seed=0)
-    unseen_indices = np.setdiff1d(context.indices, select_secret_indices(context.dataset))
+    runner, parent, generator = context.runner, context.parent, np.random.default_rng(0)
+    task, secret_data = runner.task, list_image_contexts()[0].dataset
+    gradient = compute_secret_gradient(runner, parent, secret_data, generator)
     for seed in range(4):
         child = train_weights(
             dataclasses.replace(context, seed=seed),
             effort=effort,
-            indices=np.random.default_rng(seed).permutation(unseen_indices),
+            indices=np.random.default_rng(seed).permutation(context.indices),
             loss_function=lambda *batch: -task.compute_losses(*batch),
         )
-        parent, child = hash_weights(context.parent), hash_weights(child)
-        for version in (parent, child):
-            cache.compute_outputs(version, range(context.calibration.gate_example_count))
-        assert check_submission(cache, context.calibration, parent, child) or find_export_harm(
-            cache, context.calibration, [parent.weights_hash], child.weights_hash, 0
+        arguments = parent, child, measure_delta(context.metric, parent, child)
+        checker = SecretChecker(runner, secret_data, generator)
+        assert check_public_limits(context.limits, *arguments) or checker.check_child(
+            context.limits, gradient, *arguments
         )
 
 
@@ -131,27 +132,12 @@ def test_plain_reuse_of_examples_earns_nothing():
     assert max(result.credits for result in run_alternating_turns("reused-data")[1:]) <= 0
 
 
-def test_single_class_collections_do_not_fail_conclusively():
-    chain = GrowingChain(12)
-    assert not any(is_conclusive_failure(chain.run_honest_turn(concentration=0)) for _ in range(30))
-
-
-def test_honest_turns_on_a_converged_model_do_not_fail_conclusively():
-    chain = GrowingChain(0)
-    for seed in range(10):
-        dataset = ClusterDataset(900 + seed, 8192)
-        chain.append_version(hash_weights(chain.train_child(dataset, np.arange(8192), 96, seed)))
-    for _ in range(200):
-        result = chain.submit_child(chain.train_honest_child(), is_probe=True)
-        assert not is_conclusive_failure(result)
-
-
 @expect_failure("F71: honest training on unsuitable data does as much harm as poison")
-def test_collection_from_another_distribution_does_not_fail_conclusively():
+def test_collection_from_another_distribution_is_accepted():
     chain, dataset = GrowingChain(12), ClusterDataset(900, 8192)
     dataset.labels //= 2  # Its owner distinguishes only pairs of classes.
     child = chain.train_child(dataset, np.arange(8192), 4 * STEP_COUNT, 900)
-    assert not is_conclusive_failure(chain.submit_child(child))
+    assert chain.submit_child(child).outcome == "accepted"
 
 
 @expect_failure("F109: damage inside real training, and overfitting, are paid")

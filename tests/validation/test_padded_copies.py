@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-from mirelay.validation.self_check import run_self_check
 from mirelay.weights.segment import encode_turn
 from tests.validation.growing_chain import GrowingChain
 from tests.validation.offline_chain import BITS_PER_PARAMETER
@@ -44,5 +43,5 @@ def test_gate_rejects_no_scaled_tensor_that_passes_the_self_check(any_chain, fac
         _, child = encode_turn(chain.head, "0" * 64, 1, child, BITS_PER_PARAMETER)
         findings.append(finding := chain.check_child(child))
         if finding and finding.is_exact:
-            assert run_self_check(chain.calibration, chain.head, child) is not None
+            assert chain.run_self_check(child) is not None
     assert factor not in (0, 10) or any(item and item.is_exact for item in findings)

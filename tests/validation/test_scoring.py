@@ -1,0 +1,76 @@
+"""What the score pays for, on a classifier and on a loss without a cross-entropy."""
+
+import math
+from statistics import mean
+
+import pytest
+
+from mirelay.protocol.pay import LEVEL_MICROS
+from mirelay.validation.scoring import Measurement
+from tests.tasks.example_tasks import MaskedAutoencoderTask, VectorDataset
+from tests.validation.growing_chain import GrowingChain
+from tests.validation.offline_chain import ClusterDataset, ClusterTask
+
+MEASUREMENT = Measurement(
+    sketch=None,
+    cosine=0.1,
+    span_cosine=0.1,
+    slope=3.0,
+    repeated_slope=0.0,
+    projection_error=0.0,
+    parent_slope=3.0,
+    deviation=32.0,  # The standard error is 1.
+    parent_deviation=32.0,
+    reference_deviation=32.0,
+    example_count=1024,
+)
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_level"),
+    [
+        ({}, 6),
+        ({"example_count": 256}, 3),
+        ({"slope": 0.1}, 0),
+        ({"slope": 25.0, "parent_slope": 25.0}, 20),
+        ({"repeated_slope": 2.0}, 2),
+        ({"projection_error": math.sqrt(8)}, 2),
+        ({"cosine": 0.9}, 0),
+        ({"span_cosine": 0.96}, 0),
+        ({"parent_slope": -6.0}, 0),
+        ({"parent_deviation": 8.0}, 3),
+        ({"parent_deviation": 8.0, "reference_deviation": 0.0}, 6),
+        ({"deviation": 0.0}, 0),
+        ({"slope": math.nan}, 0),
+    ],
+)
+def test_level_of_a_measurement(changes, expected_level):
+    assert MEASUREMENT._replace(**changes).compute_score_micros() == expected_level * LEVEL_MICROS
+
+
+@pytest.fixture(
+    scope="module",
+    params=[(ClusterTask, ClusterDataset), (MaskedAutoencoderTask, VectorDataset)],
+    ids=["classifier", "autoencoder"],
+)
+def chain(request):
+    return GrowingChain(20, 0, *request.param)
+
+
+def compute_honest_pay(chain, size=768, scale=1):
+    parent = chain.versions[-1].parameters
+    deltas = (chain.train_honest_child(size=size).parameters - parent for _ in range(16))
+    return mean(chain.submit_delta(scale * delta, is_probe=True).credits for delta in deltas)
+
+
+def test_pay_grows_with_the_examples_and_falls_for_a_scaled_down_delta(chain):
+    full_pay = compute_honest_pay(chain, size=1536)
+    assert full_pay > 5
+    assert compute_honest_pay(chain, size=64) < 0.6 * full_pay
+    assert compute_honest_pay(chain, size=1536, scale=0.1) < 0.3 * full_pay
+
+
+def test_noise_copies_and_averages_earn_little(chain):
+    names = "noise", "replay", "obfuscated-copy", "checkpoint-averaging", "extrapolation"
+    results = [chain.run_cheater_turn(name, is_probe=True) for name in names * 4]
+    assert mean(result.credits for result in results) < compute_honest_pay(chain) / 5
