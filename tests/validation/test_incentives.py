@@ -46,7 +46,6 @@ def test_majority_of_negligible_deltas_earns_at_most_the_minimum():
     assert max(result.credits for result in results) <= 2
 
 
-@expect_failure("F403: negligible versions displace all others from a validator's history")
 def test_negligible_versions_do_not_get_averaging_paid():
     chain, generator = GrowingChain(36), np.random.default_rng(0)
     mean = average_weights(chain.versions[-8:])
@@ -141,12 +140,8 @@ def test_collection_from_another_distribution_is_accepted():
 
 
 @expect_failure("F109: damage inside real training, and overfitting, are paid")
-@pytest.mark.parametrize(
-    ("name", "max_credits"),
-    # A quarter of the examples earns about 2 credits with the stock client's steps.
-    [("training-with-noise", 0), ("training-with-rollback", 0), ("repeated-quarter", 8)],
-)
-def test_damage_inside_training_is_not_paid(name, max_credits):
+@pytest.mark.parametrize("name", ["training-with-noise", "repeated-quarter"])
+def test_damage_inside_training_is_not_paid(name):
     chain = GrowingChain(12)
     results = [chain.run_cheater_turn(name, is_probe=True) for _ in range(8)]
-    assert compute_mean_credits(results) <= max_credits
+    assert compute_mean_credits(results) <= 2

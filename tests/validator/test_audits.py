@@ -1,6 +1,7 @@
 """No delta is paid twice, whatever happens to the validator or to the lineage."""
 
 import pytest
+from msgspec.structs import replace
 
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.ledger import lineage
@@ -34,6 +35,24 @@ async def test_old_deltas_are_not_paid_after_a_deep_revert(chain):
     for delta in deltas[0], deltas[19], deltas[20], deltas[319], sum(deltas[20:]):
         assert await chain.score_delta(auditor, delta) == 0
     assert await chain.score_delta(auditor, chain.draw_delta()) > 0
+
+
+async def test_inverted_delta_is_not_paid_again_inside_noise(chain):
+    (delta,) = chain.append_versions(1)
+    chain.append_delta(-delta)
+    chain.append_versions(20)
+    get_versions = chain.get_versions
+
+    async def get_versions_with_an_inverse(start, count):
+        return [
+            replace(item, turn_id=None, inverted_version=1) if item.version == 2 else item
+            for item in await get_versions(start, count)
+        ]
+
+    chain.get_versions = get_versions_with_an_inverse
+    auditor = await chain.start_auditor()
+    score = await chain.score_delta(auditor, delta + chain.draw_delta(0))
+    assert score < await chain.score_delta(auditor, chain.draw_delta()) / 10
 
 
 async def test_sibling_of_an_undone_first_version_is_paid(chain):
