@@ -42,7 +42,7 @@ def test_change_of_a_buffer_is_applied_to_ancestors(monkeypatch, name, values, e
     def compute_attack_scores(weights, batches, evidence):
         return np.full((4, 2), 10.0 if weights.buffers[name][0] in (values[2], expected) else -10.0)
 
-    monkeypatch.setattr("mirelay.validation.evidence.select_secret_indices", lambda _: range(8))
+    monkeypatch.setattr("mirelay.validation.evidence.select_evidence_indices", lambda _: range(8))
     runner = SimpleNamespace(
         load_batches=lambda *_: [], compute_attack_scores=compute_attack_scores
     )
