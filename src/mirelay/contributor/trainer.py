@@ -210,6 +210,8 @@ class Trainer:
         step_count = min(self.limits.max_step_count, self.recipe.count_max_steps(len(self.indices)))
         # Privacy comes first. The self-check shrinks a delta that exceeds the calibrated limits.
         required_step_count = count_required_steps(self.runner.task, self.recipe.batch_size)
+        if self.recipe.is_preconditioned and 1 < required_step_count < step_count:
+            required_step_count += 1  # Its equal batches can be smaller than `batch_size`.
         step_count = max(step_count, required_step_count)
         require_calibrated_steps(required_step_count, self.limits.max_step_count)
         self.session = start_recipe_session(

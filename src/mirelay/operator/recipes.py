@@ -21,7 +21,12 @@ from mirelay.protocol.network import RecipeRecord
 from mirelay.protocol.steering import Steering
 from mirelay.storage.directories import create_temporary_directory
 from mirelay.tasks.pinning import load_pinned_task
-from mirelay.tasks.recipe import RecipeSettings, decode_recipe, encode_recipe
+from mirelay.tasks.recipe import (
+    OPTIMIZER_SPECIFIC_KEYS,
+    RecipeSettings,
+    decode_recipe,
+    encode_recipe,
+)
 from mirelay.tasks.task import Task
 from mirelay.validation.public_limits import decode_limits, encode_limits
 from mirelay.validation.turn_settings import load_turn_settings
@@ -182,9 +187,12 @@ def _collect_fixed_settings(previous: _Revision, values: Mapping[str, object]) -
     needs_rate = optimizer != recipe.optimizer and "learning_rate" not in values
     if needs_rate:
         fields["learning_rate"] = 1.0  # A placeholder, with which the other fields are validated.
-    fields = asdict(_replace_settings(recipe, fields))
+    fields = asdict(changed := _replace_settings(recipe, fields))
+    if changed.is_preconditioned != recipe.is_preconditioned:
+        for key in set(OPTIMIZER_SPECIFIC_KEYS).difference(values):
+            del fields[key]
     if needs_rate:
-        del fields["learning_rate"]
+        fields.pop("learning_rate", None)
     if not previous.has_recorded_recipe and "label_counts" not in values:
         del fields["label_counts"]
     return fields
