@@ -28,6 +28,7 @@ from mirelay.validation.references import measure_limits
 from mirelay.weights.model_weights import Array, FloatArray, Weights
 
 _FIRST_METRIC_EXAMPLE_COUNT = 256  # Only version 0 is trained in that metric.
+_PRETRAINED_EPOCH_COUNT = 2  # Whisper's loss can fall for ten, which took 10 minutes.
 _MAX_HEAD_EXAMPLE_COUNT = 4096  # With more, version 0 trains the other layers too.
 _RATE_COST, _LIMITS_COST, _TYPICAL_EPOCH_COUNT = 1536, 1280, 3  # Typical values, for the progress.
 
@@ -106,6 +107,9 @@ class ModelFitter:
         max_step_count = math.ceil(
             self._training_share * self._specification.count_initial_steps(step_count)
         )
+        if is_pretrained and self._specification.initial_training_seconds is None:
+            epoch_step_count = math.ceil(len(indices) / recipe.batch_size)
+            max_step_count = min(max_step_count, _PRETRAINED_EPOCH_COUNT * epoch_step_count)
         example_count = min(max_step_count * recipe.batch_size, _TYPICAL_EPOCH_COUNT * len(indices))
         return recipe, *self._run_training_phase(
             "Training version 0",
