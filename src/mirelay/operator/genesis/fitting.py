@@ -28,7 +28,7 @@ from mirelay.validation.references import measure_limits
 from mirelay.weights.model_weights import Array, FloatArray, Weights
 
 _FIRST_METRIC_EXAMPLE_COUNT = 256  # Only version 0 is trained in that metric.
-_PRETRAINED_EPOCH_COUNT = 2  # Whisper's loss can fall for ten, which took 10 minutes.
+_PRETRAINED_EPOCH_COUNT = 2  # More can take ten minutes (journal/version-0.md).
 _MAX_HEAD_EXAMPLE_COUNT = 4096  # With more, version 0 trains the other layers too.
 _RATE_COST, _LIMITS_COST, _TYPICAL_EPOCH_COUNT = 1536, 1280, 3  # Typical values, for the progress.
 

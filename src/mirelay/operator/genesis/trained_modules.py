@@ -105,7 +105,7 @@ def select_trained_modules(
     if block_count < len(costs):
         explanation += (
             f" Another block would exceed {limits[block_count]}. On CIFAR-100, each doubling "
-            "of the blocks gained 2 to 4 points of accuracy, and halved the speed. "
+            "of the blocks gained up to 4 points of accuracy, and halved the speed. "
             "task_options.trainable_modules overrides the selection."
         )
     return Selection(options, explanation)
