@@ -4,7 +4,9 @@ python benchmarks/frozen_prefix.py chat HuggingFaceTB/SmolLM2-135M-Instruct trai
 """
 
 import argparse
+import itertools
 import json
+import os
 import pkgutil
 import tempfile
 import time
@@ -14,7 +16,8 @@ import numpy as np
 import torch
 import transformers
 
-from mirelay.tasks.backend import Backend
+from mirelay.tasks.backend_environment import AUTOMATIC, PRECISION_VARIABLE
+from mirelay.tasks.backend_selection import select_training_backend
 from mirelay.tasks.checkpoint import load_checkpoint
 from mirelay.tasks.heap import retain_freed_memory
 from mirelay.tasks.pretrained.sources import ModelSource, download_model
@@ -52,11 +55,11 @@ def create_plain_step(task, directory, batches, precision):
     )
     parameters = [item for item in model.parameters() if item.requires_grad]
     optimizer = torch.optim.AdamW(parameters, 1e-4, fused=True)
-    inputs = list(map(create_plain_inputs, batches))
+    inputs = itertools.cycle(list(map(create_plain_inputs, batches)))
 
-    def run_step(index):
+    def run_step():
         with torch.autocast("cpu", enabled=precision == "bfloat16"):
-            loss = model(**inputs[index]).loss
+            loss = model(**next(inputs)).loss
         loss.backward()
         optimizer.step()
         optimizer.zero_grad()
@@ -64,12 +67,15 @@ def create_plain_step(task, directory, batches, precision):
     return run_step
 
 
-def measure_step_seconds(run_step, step_count):
-    run_step(0)
-    start_time = time.perf_counter()
-    for index in range(1, step_count):
-        run_step(index)
-    return (time.perf_counter() - start_time) / (step_count - 1)
+def measure_step_seconds(loops, step_count):
+    """The loops alternate after each step, so that all meet the same load. The first is untimed."""
+    seconds = dict.fromkeys(loops, 0)
+    for index in range(step_count):
+        for name, run_step in loops.items():
+            start_time = time.perf_counter()
+            run_step()
+            seconds[name] += bool(index) * (time.perf_counter() - start_time) / (step_count - 1)
+    return seconds
 
 
 def import_task(arguments, checkpoint):
@@ -81,7 +87,6 @@ def import_task(arguments, checkpoint):
     import_model = pkgutil.resolve_name(MODEL_IMPORTERS[arguments.task])
     options = import_model(source, options, checkpoint, 0, data)
     runner = ModelRunner(load_task(arguments.task, options))
-    runner.training_backend = runner.evaluation_backend = Backend(precision=arguments.precision)
     return source, runner, load_checkpoint(runner, checkpoint, 0), runner.task.load_dataset(data)
 
 
@@ -92,14 +97,17 @@ def compare_loops(arguments, source, runner, weights, dataset):
     batches = map(dataset.load_batch, indices.reshape(step_count, recipe.batch_size))
     run_plain_step = create_plain_step(task, source.directory, batches, arguments.precision)
 
-    def measure_session():
-        with start_recipe_session(runner, recipe, weights, dataset, indices, seed=0) as session:
-            return measure_step_seconds(lambda _: session.run_step(), step_count)
-
+    os.environ[PRECISION_VARIABLE] = "float32" if arguments.precision == "float32" else AUTOMATIC
+    select_training_backend(runner, weights, dataset)
+    print("Backend:", runner.training_backend)
     for _ in range(arguments.round_count):
         task.prefix_cache.clear_entries()
-        seconds = {"plain": measure_step_seconds(run_plain_step, step_count)}
-        seconds |= {"uncached": measure_session(), "cached": measure_session()}
+        with (
+            start_recipe_session(runner, recipe, weights, dataset, indices, seed=0) as first,
+            start_recipe_session(runner, recipe, weights, dataset, indices, seed=0) as second,
+        ):
+            loops = {"plain": run_plain_step, "uncached": first.run_step, "cached": second.run_step}
+            seconds = measure_step_seconds(loops, step_count)
         rates = (f"{name} {recipe.batch_size / value:.1f}" for name, value in seconds.items())
         print("Examples per second:", ", ".join(rates), flush=True)
 
