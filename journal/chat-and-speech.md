@@ -45,6 +45,8 @@ A fixed rate saves `init` its search. LoRA's rate of 0.0005 is a guess.
 
 ## Computing the frozen layers once
 
+This was the first design, and the measurements below are of it. [prefix-cache.md](prefix-cache.md) has its successor.
+
 For Whisper the cached value is the encoder's output. For a causal model it is the last frozen block's. Calling the upper blocks directly would
 need each architecture's masks and positions. So the model's own `forward` runs, while the frozen blocks return the cached tensor.
 `init` tests that on the model, and disables it if the logits differ or it fails, as for Bloom. Dropout is off, so the value depends only on the example.
@@ -61,6 +63,23 @@ can name other files. A table's row can only select a file that the scan returne
 
 My first reader never unquoted TSV, because Common Voice has unbalanced quotation marks. Generated variants of a table showed that it then kept half
 of a spreadsheet's quoted cell with a line break. TSV is now unquoted if that is valid and merges no rows.
+
+A second run had 275 variants of seven samples: JSONL, JSON and text for chat, and CSV, TSV, JSONL and LJSpeech's table for speech. It found:
+
+| Variant | Result | Now |
+|---|---|---|
+| LJSpeech's table, saved by a spreadsheet | The cell's quotation marks became part of the transcript | Unquoted like TSV |
+| The same with a further column, such as the speaker | That column became the transcript | Refused, unless it equals the second one in half of the rows |
+| The same with a trailing separator | Every transcript was "empty" | Read |
+| Decomposed letters in a conversation | Other tokens, and not recognized as a copy | NFC |
+| An indented JSON array with one error | Every line was listed, and a nested object on one line could pass as a record | Listed once, with the error's line |
+| NUL or terminal escape sequences in a text | Trained on | Listed |
+
+Curly quotation marks, letter case and spaces inside a text still change its tokens, because they are its content.
+A test of concatenated recordings showed that a change of the sample rate within a file was reported as damage. Each part now has its own resampler.
+
+A turn still needs 100 examples, because a delta of fewer reveals more of each ([membership-inference.md](membership-inference.md)).
+The readers drop no remainder: the last part of a text is an example of its own.
 
 ## Measurements
 

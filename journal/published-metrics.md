@@ -34,3 +34,16 @@ A revert removes the figures of undone versions.
 
 The gate selects turns on the same examples, so the figures are slightly optimistic. At version 50,000 the newest
 one may be 4,096 versions old, and every display names its version.
+
+## Showing a gain of one point
+
+A pretrained model starts well and gains little, which the first design hid in three ways.
+
+| Problem | Change | Cost |
+|---|---|---|
+| The curve began at version 4 | The first report also has version 0 | One more pass |
+| A chat loss of 3.501 and one of 3.477 were both 3.5 | Three significant digits | 3.3 more bits per publication, or 260 for a chain |
+| If two versions disagree on a tenth of 1,024 examples, their difference has a standard error of 1.0 point | Up to 4,096 examples, which gives 0.5 | Up to four times the time. It needs a secret set of that size. |
+
+Rates stay whole percentages: a gain of one point always changes one, whereas a tenth of a point would be a single example of 1,024.
+Speech publishes its word error rate, which the [cached encoder](prefix-cache.md) makes affordable, and chat the share of predicted tokens.

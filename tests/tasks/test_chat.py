@@ -269,3 +269,9 @@ def test_network_cannot_choose_the_names_of_exported_files(tmp_path):
     path.write_text(json.dumps(files | {"../outside.py": "", "inside.py": ""}))
     export_weights(runner, weights, tmp_path / "export")
     assert not list(tmp_path.rglob("*.py"))
+
+
+def test_packed_rows_have_few_shapes():
+    batches = [[torch.arange(5), torch.arange(length)] for length in range(1, 90)]
+    rows = [packing.PackedRow(batch).join_sequences(batch) for batch in batches]
+    assert {row.shape[1] for row in rows} == {32, 64, 96}
