@@ -12,8 +12,8 @@ from mirelay.cli.indexing import index_with_progress
 from mirelay.contributor.review.session import PAGE_SIZE
 from mirelay.operator.genesis.staging import stage_inputs
 from mirelay.protocol.tokens import encode_invite
-from tests.contributor.network import run_network
-from tests.contributor.scripted import ScriptedContributor, ScriptedOptions
+from tests.contributor.network import run_in_background, run_network
+from tests.contributor.scripted import ScriptedContributor, ScriptedOptions, wait_for_condition
 from tests.support.commands import run_mirelay_json
 from tests.tasks.backbone_models import import_library
 from tests.tasks.sequence_models import (
@@ -44,24 +44,36 @@ async def run_review(state, data_path):
         await process.communicate()
 
 
-async def check_exclusion_during_turn(network, data_path):
-    """The same process withdraws from that turn, and takes the next one without the examples."""
-    state = await network.create_account("other")
-    options = ScriptedOptions(data_path=write_numbers(data_path, range(3, 4096, 16)))
+async def check_exclusions(network, data_path):
+    """One process sees exclusions while it waits, and just before a submission."""
+    state, contributors = await network.create_account("other"), []
+    options = ScriptedOptions(data_path=write_numbers(data_path, range(3, 4096, 8)))
+
+    async def exclude_page():
+        items = (await (await review.post("items", json={})).json())["items"]
+        await review.post("decisions", json={"excluded_keys": [item["key"] for item in items]})
 
     class ReviewingContributor(ScriptedContributor):
+        def __init__(self, *arguments):
+            super().__init__(*arguments)
+            contributors.append(self)
+
         async def submit_result(self, turn, result):
+            assert len(self.trainer.dataset) == 512 - (turn.turn_id - 1) * PAGE_SIZE
             if turn.turn_id == 2:
-                items = (await (await review.post("items", json={})).json())["items"]
-                await review.post(
-                    "decisions", json={"excluded_keys": [item["key"] for item in items]}
-                )
-            else:
-                assert len(self.trainer.dataset) == 256 - PAGE_SIZE
+                await exclude_page()
             await super().submit_result(turn, result)
 
-    async with run_review(state, data_path) as review:
-        await network.contribute(state, options, ReviewingContributor, turn_count=2)
+    await network.operator.set_paused(True)
+    turns = network.contribute(state, options, ReviewingContributor, turn_count=2)
+    async with run_review(state, data_path) as review, run_in_background(turns) as task:
+        await wait_for_condition(lambda: any(item.core.is_cache_filled for item in contributors))
+        cache = contributors[0].trainer.runner.task.prefix_cache
+        assert cache._get_connection().execute("SELECT count(*) FROM entries").fetchone()[0] >= 100
+        await exclude_page()
+        await wait_for_condition(lambda: cache.byte_count == 0)
+        await network.operator.set_paused(False)
+        await task
     withdrawn, submitted = [await network.wait_for_turn(turn_id) for turn_id in (2, 3)]
     assert (withdrawn.submission, withdrawn.settlement.outcome) == (None, "abandoned")
     assert submitted.submission is not None
@@ -112,7 +124,7 @@ async def test_tokenizer_reaches_contributor_validator_and_export(tmp_path, monk
                 "--invite",
                 encode_invite(network.operator.invite),
             )
-            await check_exclusion_during_turn(network, tmp_path / "other.jsonl")
+            await check_exclusions(network, tmp_path / "other.jsonl")
     generator = import_library("transformers").pipeline("text-generation", str(tmp_path / "export"))
     assert generator.tokenizer.chat_template == TEMPLATE
     (output,) = generator(

@@ -1,5 +1,6 @@
 """Decodes a recording with FFmpeg, through PyAV."""
 
+import contextlib
 import itertools
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -40,8 +41,19 @@ def decode_audio(path: Path, max_seconds: int = 30) -> NDArray[np.int16]:
 
 
 def _resample_frames(av: Any, frames: Iterable[Any]) -> Iterator[Any]:
-    """Concatenated recordings can change their format, which one resampler refuses."""
-    for _, group in itertools.groupby(frames, lambda item: (item.rate, item.layout.name)):
-        resampler = av.AudioResampler("fltp", rate=SAMPLE_RATE)
+    """Concatenated recordings can change their format, which one filter graph refuses."""
+    for (rate, layout, sample_format), group in itertools.groupby(
+        frames, lambda item: (item.rate, item.layout.name, item.format.name)
+    ):
+        graph = av.filter.Graph()
+        graph.threads = 1  # `AudioResampler` starts a thread per core for each file.
+        graph.link_nodes(
+            graph.add_abuffer(sample_rate=rate, format=sample_format, layout=layout),
+            graph.add("aformat", sample_rates=str(SAMPLE_RATE), sample_fmts="fltp"),
+            graph.add("abuffersink"),
+        ).configure()
         for frame in itertools.chain(group, [None]):  # None flushes.
-            yield from resampler.resample(frame)
+            graph.push(frame)
+            with contextlib.suppress(BlockingIOError, EOFError):
+                while True:
+                    yield graph.pull()
