@@ -91,7 +91,7 @@ async def test_tokenizer_reaches_contributor_validator_and_export(tmp_path, monk
         specification = replace(
             specification,
             task="chat",
-            task_options={},
+            task_options={"trainable_modules": ["*.layers.2"]},
             checkpoint=save_chat_model(tmp_path / "model"),
             training_data=write_numbers(tmp_path / "training.jsonl", range(0, 4096, 4)),
             secret_data=write_numbers(tmp_path / "secret.jsonl", range(1, 4096, 4)),
