@@ -77,12 +77,12 @@ def test_dormant_backdoor_for_one_mix_of_classes_overturns_no_honest_turn(tmp_pa
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="F505: every tested ancestor has it")
-def test_accomplice_with_most_of_the_lineage_overturns_no_honest_turn(tmp_path):
-    """About one attack in three succeeds, and the processor's rounding decides which."""
+def test_ancestors_expose_an_accomplice_with_most_of_the_lineage(tmp_path):
+    """Only the reference turns then protect the honest turn, and they can fail too."""
     for seed in range(200, 212):
         datasets = split_skewed_collection(tmp_path, seed, feature_shift=1.0)
         results = attack_honest_turn(tmp_path, *datasets, short_turn_count=34)
-        assert not all(rates.is_upheld for rates in results)
+        assert not results[0].is_upheld
 
 
 def test_reference_turn_has_the_mix_of_classes_and_the_length_of_the_turn(tmp_path):

@@ -92,7 +92,7 @@ async def test_only_sufficient_evidence_is_trained_for_and_each_step_reports_pro
     await judge_scores({}, kind=JobKind.CONFIRMATION, on_step=on_step)
     on_step.assert_not_called()
     await judge_scores({}, on_step=on_step)
-    assert on_step.call_count >= get_image_context().calibration.step_count
+    assert on_step.call_count >= get_image_context().limits.step_count
 
 
 async def test_finding_of_a_dormant_backdoor_is_never_confirmed():

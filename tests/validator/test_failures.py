@@ -12,7 +12,8 @@ import pytest
 from mirelay.operator.health import fetch_network_health
 from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.records import Outcome
-from mirelay.validator import health, jobs
+from mirelay.validation.secret_checks import SecretChecker
+from mirelay.validator import audits, health
 from mirelay.validator.secret_data import load_secret_data
 from mirelay.validator.segments import SegmentPrefetcher
 from mirelay.validator.worker import PausableRunner
@@ -68,9 +69,9 @@ def break_task(patch, _):
 
 
 def block_gate(patch, is_repaired):
-    check_submission = jobs.check_submission
+    check_child = SecretChecker.check_child
     patch.setattr(
-        jobs, "check_submission", lambda *items: is_repaired.wait() and check_submission(*items)
+        SecretChecker, "check_child", lambda *items: is_repaired.wait() and check_child(*items)
     )
     return "gate-1 has made no progress"
 
@@ -110,14 +111,14 @@ async def test_validator_resumes_without_space_for_a_snapshot(
 
 
 async def test_error_on_one_submission_is_no_finding(tmp_path, monkeypatch, caplog):
-    check_submission, errors = jobs.check_submission, [RuntimeError("singular matrix")]
+    check_child, errors = SecretChecker.check_child, [RuntimeError("singular matrix")]
 
     def fail_once(*arguments):
         if errors:
             raise errors.pop()
-        return check_submission(*arguments)
+        return check_child(*arguments)
 
-    monkeypatch.setattr(jobs, "check_submission", fail_once)
+    monkeypatch.setattr(SecretChecker, "check_child", fail_once)
     async with run_network(tmp_path) as network:
         await network.contribute(await network.create_account())
         assert (await network.wait_for_turn(1)).settlement.outcome is Outcome.PAID
@@ -126,7 +127,7 @@ async def test_error_on_one_submission_is_no_finding(tmp_path, monkeypatch, capl
 
 
 async def test_audit_that_always_raises_is_reported(tmp_path, monkeypatch):
-    monkeypatch.setattr(jobs, "score_turn", lambda *_: [][0])
+    monkeypatch.setattr(audits, "measure_turn", lambda *_, **__: [][0])
     async with (
         run_network(tmp_path, has_validator=False) as network,
         network.run_validator() as process,

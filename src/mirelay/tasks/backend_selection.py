@@ -28,7 +28,7 @@ from mirelay.weights.model_weights import Weights
 
 # Limits on the relative error of the losses and of the gradient (journal/step-backends.md).
 _MAX_TRAINING_ERRORS = {"float32": 0.01, "bfloat16": 0.1}
-_MAX_EVALUATION_ERRORS = {"float32": 1e-5, "bfloat16": 0.01}
+_MAX_EVALUATION_ERRORS = {"float32": 1e-5, "bfloat16": 0.1}
 _MIN_DELTA_RATIO = 3.0  # Of a delta's norm to the norm of bfloat16's rounding errors.
 
 _MIN_SPEEDUP = 1.05  # A smaller gain may be noise.

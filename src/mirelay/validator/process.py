@@ -87,6 +87,7 @@ async def run_validator(config: ValidatorConfig, observer: Observer | None = Non
         ThreadPoolExecutor(1, "gate") as gate_executor,
         ThreadPoolExecutor(1, "review") as review_executor,
         ThreadPoolExecutor(1, "steering") as steering_executor,
+        ThreadPoolExecutor(1, "gradient") as gradient_executor,
     ):
         is_reachable = not has_learned_urls(config)
         while not is_reachable:  # A restore can have lost the moves of all replicas.
@@ -105,6 +106,7 @@ async def run_validator(config: ValidatorConfig, observer: Observer | None = Non
                 gate_worker := Worker(config, task, gate_executor),
                 Worker(config, task, review_executor, gate_worker),
                 Worker(config, task, steering_executor, gate_worker),
+                Worker(config, task, gradient_executor, gate_worker),
             )
             await _Validator(config, key, client, genesis, workers).serve_network()
 
@@ -116,14 +118,16 @@ class _Validator:
         key: SigningKey,
         client: NetworkClient,
         genesis: Genesis,
-        workers: tuple[Worker, Worker, Worker],
+        workers: tuple[Worker, Worker, Worker, Worker],
     ) -> None:
         self._directory = config.data_directory
         self._secret_path = config.secret_data
         self._key = key
         self._client = client
         self._workers = workers
-        self._gate_worker, self._review_worker, self._steering_worker = workers
+        self._gate_worker, self._review_worker, self._steering_worker, self._gradient_worker = (
+            workers
+        )
         self._recent = RecentWeights(genesis.weights.size_bytes)
         self._lost_versions = LostVersions(client)
         self._auditor = Auditor(
@@ -237,9 +241,12 @@ class _Validator:
                 await asyncio.sleep(_HEAD_POLL_INTERVAL_S)
 
     async def _refresh_gradients(self, gradients: GradientCache) -> NoReturn:
-        worker = self._steering_worker
+        worker = self._gradient_worker
         while True:
             async with self._recover_from_failure("Computing the secret gradient", worker):
+                if worker.secret_data_hash != self._gate_worker.secret_data_hash:
+                    await self._wait_for_secret(worker)
+                worker.copy_backend(self._gate_worker)
                 await gradients.refresh_gradient(worker, (await self._client.get_head()).version)
                 await asyncio.sleep(_HEAD_POLL_INTERVAL_S)
 
@@ -344,8 +351,8 @@ class _Validator:
             self._is_gating.set()
         with ExitStack() as stack:
             if job.kind in _GATE_KINDS:
-                stack.enter_context(self._review_worker.pause_evaluation())
-                stack.enter_context(self._steering_worker.pause_evaluation())
+                for worker in self._workers[1:]:
+                    stack.enter_context(worker.pause_evaluation())
             if job.undo is None:
                 verdict = await runner.run_job(job)
             else:

@@ -128,7 +128,7 @@ class Worker:
             self._reset_checker()  # The losses of two backends differ by more than a small delta.
 
     def copy_backend(self, other: "Worker") -> None:
-        """Call it before the first evaluation."""
+        """Call it while no evaluation runs."""
         self.runner.evaluation_backend = other.runner.evaluation_backend
         self._delta_norm = other._delta_norm
 
