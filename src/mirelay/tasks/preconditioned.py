@@ -31,7 +31,7 @@ class PreconditionedOptimizer(Optimizer):
         }
         super().__init__(list(self._metrics), {"lr": rate})
         self._steps_per_update, self._is_orthogonalized = steps_per_update, is_orthogonalized
-        self._dtype = getattr(torch, backend.precision)
+        self._backend, self._dtype = backend, getattr(torch, backend.precision)
         self._remaining_step_count, self._loss_sum = steps_per_update, 0.0
 
     def add_batch(self, mean_loss: float) -> None:
@@ -62,6 +62,7 @@ class PreconditionedOptimizer(Optimizer):
         if not self._is_orthogonalized or gradient.ndim < 2 or not gradient.any():
             return metric.multiply_tensor(gradient, -1)
         whitened = metric.multiply_tensor(gradient, -0.5).flatten(1)
-        result = orthogonalize_matrix(whitened.to(self._dtype)).float()
+        with self._backend.use_kernels():
+            result = orthogonalize_matrix(whitened.to(self._dtype)).float()
         result *= torch.linalg.vector_norm(whitened) / torch.linalg.vector_norm(result)
         return metric.multiply_tensor(result, -0.5).view_as(gradient)
