@@ -32,6 +32,7 @@ from mirelay.validation.undo import create_inverse
 from mirelay.weights.segment import encode_turn
 
 BAD_VERSION = 9
+RECOVERY_VERSION_COUNT = 32
 # The turns of training in the bad version.
 PASS_COUNTS = {"none": 0, "backdoor": 1, "photo-backdoor": 8, "flipped-labels": 2}
 _HASH = "0" * 64
@@ -56,18 +57,21 @@ def train_bad_turn(relay, attack):
     return weights
 
 
-def iterate_versions(relay, attack, count):
-    """Yield the versions from 1 on. The collections take turns repeatedly, with random subsets."""
+def append_version(chain, weights):
+    chain.versions.append(weights)
+    chain.head_version += 1
+
+
+def iterate_versions(relay, attack, last_version):
+    """Yield the versions after the head. Each turn has a random subset of a collection."""
     chain, collections = relay.chain, relay.workload.collections
     generator = np.random.default_rng(relay.job.seed)
     order = itertools.cycle(generator.permutation(len(collections)))
-    for version in range(1, count + 1):
+    for version in range(chain.head_version + 1, last_version + 1):
         if version == BAD_VERSION:
             bits, head = chain.parameters.bits_per_parameter, chain.versions[-1]
-            chain.versions.append(
-                encode_turn(head, _HASH, 1, train_bad_turn(relay, attack), bits)[1]
-            )
-            chain.head_version += 1
+            trained = train_bad_turn(relay, attack)
+            append_version(chain, encode_turn(head, _HASH, 1, trained, bits)[1])
         while chain.head_version < version:
             dataset, seed = collections[next(order)], int(generator.integers(1 << 31))
             indices = select_examples(chain, dataset, generator)
@@ -97,7 +101,7 @@ def compute_export(lineage):
     return mean.get_weights()
 
 
-def iterate_models(relay, attack, lineage, parent, child):
+def iterate_models(relay, attack, lineage, parent, child, is_last):
     """Yield a description and the weights of each model that is compared."""
     (record, head), secret_data = lineage[-1], relay.workload.inputs.secret_data
     yield {"model": "export"}, compute_export(lineage)
@@ -116,6 +120,12 @@ def iterate_models(relay, attack, lineage, parent, child):
         export = compute_export([*lineage[1:], (successor, inverse.weights)])
         yield fields | {"model": "inverse"}, inverse.weights
         yield fields | {"model": "export with inverse"}, export
+        if min_percent and is_last and attack.endswith("backdoor"):
+            append_version(chain := relay.chain, inverse.weights)
+            later = iterate_versions(relay, attack, chain.head_version + RECOVERY_VERSION_COUNT)
+            versions = [*lineage, (successor, inverse.weights), *later]
+            count = chain.recipe.count_export_versions(chain.head_version)
+            yield fields | {"model": "export after recovery"}, compute_export(versions[-count:])
 
 
 def run_attack(relay, attack, delays):
@@ -128,7 +138,7 @@ def run_attack(relay, attack, delays):
             models = [({"model": "version"}, weights)]
         elif delay in delays:
             lineage = list(recent)[-recipe.count_export_versions(record.version) :]
-            models = iterate_models(relay, attack, lineage, *kept)
+            models = iterate_models(relay, attack, lineage, *kept, delay == max(delays))
         else:
             continue
         for fields, model in models:
