@@ -13,11 +13,13 @@ from blake3 import blake3
 from nacl.exceptions import BadSignatureError
 from nacl.signing import VerifyKey
 
+from mirelay.ledger.rules.pay_scale import derive_pay_scale
+
 Json = dict[str, Any]
 
 _MAX_LOSS_RISE = 1.4  # Of one version, on the check's own task (journal/promise-check.md).
 _NEXT_RELEASE_REWARD = 1  # For any paid score.
-_MAX_NOISE_SCORE = 80_000  # A higher one is unpaid only if it is at most half of an earlier one.
+_PAY_VERSION_COUNT = 256
 # The deposit's delay and the account's deferral in turn durations, by consecutive failures.
 _DEFERRAL_FACTORS = {2: (1, 4), 3: (2, 16), 4: (4, 64), 5: (8, 256), 6: (16, 1024)}
 
@@ -72,7 +74,6 @@ class LedgerChecker:
         self._applied_indexes: dict[str, int] = {}
         self._redeemed_serials: set[str] = set()
         self._last_dropout_index = 0
-        self._max_score = 0
         self._child_indexes: dict[int, int] = {}  # Of the entry that gave each version its child.
         self._failure_counts: Counter[str] = Counter()  # Consecutive ones, by account.
         self._release_times_ms: dict[int, int] = {}  # Of the deferred turns.
@@ -155,7 +156,8 @@ class LedgerChecker:
             case "report_gate" | "report_audit":
                 role = "validator"
                 self._turns[request["turn_id"]][request["type"]] = request
-                self._max_score = max(self._max_score, request.get("score_micros", 0))
+                if request["type"] == "report_audit":
+                    self._record_expected_reward(self._turns[request["turn_id"]])
         self._check("signatures", self._is_signed("request", message, role), message)
 
     def _apply_event(self, event: Json, entry: Json) -> None:
@@ -205,6 +207,23 @@ class LedgerChecker:
                 verdict = "revert" if is_revert else event.get("outcome", event["type"])
                 self.coverage[f"full pipeline: {verdict}"] += 1
             self._pending_ids.remove(turn_id)
+
+    def _record_expected_reward(self, turn: Json) -> None:
+        """Select the recent scores as docs/pay.md states. Only the formula is Mirelay's own."""
+        versions = range(turn.get("version", 0))[-_PAY_VERSION_COUNT:]
+        earlier = [item for item in self._turns.values() if item.get("version", -1) in versions]
+        counts, samples, max_example_count = Counter(), [], 0
+        for item in sorted(earlier, key=lambda item: -item["version"]):
+            if (report := item.get("report_audit")) and item.get("outcome") != "overturned":
+                max_example_count = max(max_example_count, report["example_count"])
+                if 3 * report["example_count"] <= 2 * max_example_count:
+                    break
+                counts[item["account_id"]] += 1
+                rank = max(counts[item["account_id"]], 2)
+                samples.append((-rank, item["version"], report["score_micros"]))
+        turn["expected_reward"] = derive_pay_scale(
+            [item[2] for item in sorted(samples)]
+        ).compute_reward(turn["terms"]["max_reward"], turn["report_audit"]["score_micros"])
 
     def _record_metric(self, steering: Json) -> None:
         if metric := steering.get("metric"):
@@ -344,17 +363,12 @@ class LedgerChecker:
         is_due = entry["time_ms"] >= turn["end_ms"] and not turn["challenge_count"]
         self._check("4: paid after all reviews", is_due and "report_audit" in turn, event)
         terms = turn["terms"]
-        rewards = range(terms["max_reward"] // 20, terms["max_reward"] + 1)
-        score = turn.get("report_audit", {}).get("score_micros", 0)
-        if turn.get("behavior") == "harm" or not score:
-            rewards = [0]
-        elif terms["is_next_release"]:
-            rewards = [_NEXT_RELEASE_REWARD]
-        if score <= max(_MAX_NOISE_SCORE, self._max_score // 2):
-            rewards = [0, *rewards]
+        reward = 0 if turn.get("behavior") == "harm" else turn.get("expected_reward", 0)
+        if terms["is_next_release"]:
+            reward = min(reward, _NEXT_RELEASE_REWARD)
         self.coverage[f"paid with is_next_release={terms['is_next_release']}"] += (
             event["reward"] > 0
         )
         self.coverage["paid across the upgrade"] += terms != self._terms
-        is_valid = event["reward"] in rewards and not event["forfeited"]
-        self._check("4: pay follows the rules of the assignment", is_valid, (rewards, event))
+        is_valid = event["reward"] == reward and not event["forfeited"]
+        self._check("4: pay follows the rules of the assignment", is_valid, (reward, event))

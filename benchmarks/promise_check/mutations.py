@@ -59,6 +59,8 @@ def _list_mutations(records: list[Json]) -> list[tuple[str, Json, Json]]:
     confirmation = find_last(type="confirmation_reported", challenge_id=upheld["challenge_id"])
     support = find_last(type="challenge_supported", challenge_id=upheld["challenge_id"])
     revert = next(item for item in items if item.get("restored_version") is not None)
+    payments = (item for item in items if item.get("outcome") == "paid" and item["reward"])
+    lowest_payment = min(payments, key=lambda item: item["reward"])
     last_request = find_last(type="request_applied")
     first_request = next(item for item in items if item.get("type") == "request_applied")
     deferral = next(item["deferral"] for item in items if item.get("type") == "turn_deferred")
@@ -128,6 +130,7 @@ def _list_mutations(records: list[Json]) -> list[tuple[str, Json, Json]]:
             find_last(type="rules_activated"),
             {"type": ""},
         ),
+        ("4: pay follows the rules of the assignment", lowest_payment, {"reward": 0}),
         ("5: a rejection forfeits", rejection, {"forfeited": 0}),
         ("5: a wrong hash is rejected", rejection, {"outcome": "voided"}),
         ("5: an abandoned turn costs nothing", find_last(outcome="abandoned"), {"forfeited": 1}),
