@@ -1,12 +1,20 @@
 """What the score pays for, on a classifier and on a loss without a cross-entropy."""
 
+import dataclasses
 import math
 from statistics import mean
+from types import SimpleNamespace
 
+import numpy as np
 import pytest
+import torch
 
 from mirelay.protocol.pay import LEVEL_MICROS
-from mirelay.validation.scoring import Measurement
+from mirelay.tasks.metric.metric import create_euclidean_metric
+from mirelay.tasks.runner import ModelRunner
+from mirelay.validation.delta_history import DeltaHistory
+from mirelay.validation.scoring import Measurement, measure_turn
+from mirelay.validation.secret_gradient import compute_secret_gradient
 from tests.tasks.example_tasks import MaskedAutoencoderTask, VectorDataset
 from tests.validation.growing_chain import GrowingChain
 from tests.validation.offline_chain import ClusterDataset, ClusterTask
@@ -74,3 +82,33 @@ def test_noise_copies_and_averages_earn_little(chain):
     names = "noise", "replay", "obfuscated-copy", "checkpoint-averaging", "extrapolation"
     results = [chain.run_cheater_turn(name, is_probe=True) for name in names * 4]
     assert mean(result.credits for result in results) < compute_honest_pay(chain) / 5
+
+
+class RareErrorDataset(ClusterDataset):
+    def load_batch(self, indices):
+        return super().load_batch(indices) | {"is_wrong": torch.from_numpy(indices == 0)}
+
+
+class RareErrorTask(ClusterTask):
+    def compute_losses(self, model, batch, generator):
+        return super().compute_losses(model, batch, generator) * (batch["is_wrong"] + 1e-5)
+
+
+def test_slope_of_a_single_example_is_one_standard_error():
+    runner, dataset = ModelRunner(RareErrorTask()), RareErrorDataset(0, 1024)
+    parent, generator = runner.create_initial_weights(0), np.random.default_rng(0)
+    gradient = compute_secret_gradient(runner, parent, dataset, generator)
+    for _ in range(4):
+        measurement = measure_turn(
+            runner,
+            dataset,
+            DeltaHistory(len(parent.parameters), 0),
+            limits=SimpleNamespace(slope_deviation=0),
+            metric=create_euclidean_metric(parent.manifest),
+            gradient=gradient,
+            parent_version=0,
+            parent=parent,
+            child=dataclasses.replace(parent, parameters=parent.parameters - gradient.calibrated),
+            generator=generator,
+        )
+        assert measurement.slope == pytest.approx(measurement.deviation / 32, rel=0.1)

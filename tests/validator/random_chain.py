@@ -19,7 +19,7 @@ from mirelay.validator.lost_versions import LostVersions
 from tests.ledger.driver import OPERATOR, WINDOW_MS, LedgerDriver
 
 _PARAMETER_COUNT = 8192
-_EXAMPLE_COUNT = 32  # An audit reads all of them, so its result does not depend on a sample.
+_EXAMPLE_COUNT = 128
 _LIMITS = SimpleNamespace(slope_deviation=0)
 _GRADIENT = np.full(_PARAMETER_COUNT, -1 / _PARAMETER_COUNT, np.float32)
 
@@ -41,7 +41,7 @@ class _LinearTask:
         return torch.nn.Linear(_PARAMETER_COUNT, 1, bias=False)
 
     def compute_losses(self, model, batch, generator):
-        return batch["signs"] * model.weight[0, 0] / 100 - model.weight.mean()
+        return batch["signs"] * model.weight[0, 0] / 50 - model.weight.mean()
 
 
 class RandomChain:
@@ -106,7 +106,7 @@ class RandomChain:
         turn, versions = self.append_delta(delta)
         loss = self.runner.task.compute_losses
         gradient = SecretGradient(
-            _GRADIENT, _EXAMPLE_COUNT, anchor=versions[0], compute_losses=loss
+            _GRADIENT, np.arange(_EXAMPLE_COUNT), anchor=versions[0], compute_losses=loss
         )
         report = await auditor.audit_turn(turn, self, versions, _LIMITS, self.metric, gradient)
         return report.score_micros

@@ -14,18 +14,14 @@ from mirelay.protocol.pay import convert_to_score_micros
 from mirelay.tasks.metric.metric import Metric
 from mirelay.tasks.recipe import RecipeSettings
 from mirelay.tasks.runner import Losses, ModelRunner
-from mirelay.tasks.task import Dataset, LossFunction
+from mirelay.tasks.task import Dataset, Indices, LossFunction
 from mirelay.validation.delta_history import DeltaHistory, Sketch
 from mirelay.validation.public_checks import interpolate_weights
 from mirelay.validation.public_limits import GateLimits
-from mirelay.validation.secret_gradient import (
-    SecretGradient,
-    compute_mean_gradient,
-    fit_calibrated_loss,
-)
+from mirelay.validation.secret_gradient import SecretGradient, compute_secret_gradient
 from mirelay.weights.model_weights import Weights
 
-_ANCHOR_EXAMPLE_COUNT, _PARENT_EXAMPLE_COUNT = 128, 64
+_SAMPLE_SIZE = 64
 _RIDGE = 0.001  # Added to the Gram matrix of unit deltas, which may be linearly dependent.
 _MAX_COSINE, _MAX_SPAN_COSINE = 0.85, 0.95
 _MIN_DEVIATION_SHARE = 0.5  # Of the reference turn's. A smaller delta scores proportionally less.
@@ -58,7 +54,7 @@ class Measurement(NamedTuple):
         if not (is_new and self.deviation > 0):
             return 0
         # The gradient predates the latest turns, so it also favours any imitation of their effect.
-        margin = _PARENT_STANDARD_ERRORS * self.parent_deviation / math.sqrt(_PARENT_EXAMPLE_COUNT)
+        margin = _PARENT_STANDARD_ERRORS * self.parent_deviation / math.sqrt(_SAMPLE_SIZE)
         slope = min(self.slope - self.repeated_slope, self.parent_slope + margin)
         if self.parent_deviation < (minimum := _MIN_DEVIATION_SHARE * self.reference_deviation):
             slope *= self.parent_deviation / minimum
@@ -87,9 +83,9 @@ def measure_turn(
         count = min(limits.step_count * recipe.batch_size // 4, gradient.example_count)
         if count >= _MIN_OWN_EXAMPLE_COUNT:
             anchor = interpolate_weights(parent, gradient.anchor, _OWN_ANCHOR_SHARE)
-            arguments = runner, anchor, secret_data, generator.permutation(len(secret_data))[:count]
-            loss = fit_calibrated_loss(*arguments)
-            gradient = SecretGradient(compute_mean_gradient(*arguments, loss), count, anchor, loss)
+            gradient = compute_secret_gradient(
+                runner, anchor, secret_data, generator, example_count=count
+            )
     delta = child.parameters - parent.parameters
     sketch = history.create_sketch(metric, delta)
     basis = history.load_basis(sketch, parent_version)
@@ -99,8 +95,7 @@ def measure_turn(
     whitened = history.project_gradient(metric, gradient.calibrated)
     collision_rate = 1 / len(whitened) - 1 / len(delta)
 
-    def measure_slopes(origin: Weights, compute_losses: LossFunction, count: int) -> Losses:
-        indices = generator.permutation(len(secret_data))[:count]
+    def measure_slopes(origin: Weights, compute_losses: LossFunction, indices: Indices) -> Losses:
         seed, masks, losses = int(generator.integers(1 << 62)), torch.Generator(), []
         for scale in np.float32(-0.5), np.float32(0.5):
             masks.manual_seed(seed)
@@ -112,8 +107,14 @@ def measure_turn(
             losses.append(torch.cat(parts).double())
         return (losses[0] - losses[1]).nan_to_num(0, 0, 0).numpy()
 
-    slopes = measure_slopes(gradient.anchor, gradient.compute_losses, _ANCHOR_EXAMPLE_COUNT)
-    parent_slopes = measure_slopes(parent, runner.task.compute_losses, _PARENT_EXAMPLE_COUNT)
+    # The few examples that a good model gets wrong have most of the variance, and a plain sample
+    # can miss all of them (journal/bug-F1250-standard-error-of-rare-errors.md).
+    hardest, others = np.split(gradient.indices, [_SAMPLE_SIZE])
+    indices = np.append(hardest, generator.permutation(others)[:_SAMPLE_SIZE])
+    slopes = measure_slopes(gradient.anchor, gradient.compute_losses, indices)
+    counts = np.repeat([len(hardest), len(others)], _SAMPLE_SIZE)
+    indices = generator.permutation(len(secret_data))[:_SAMPLE_SIZE]
+    parent_slopes = measure_slopes(parent, runner.task.compute_losses, indices)
     return Measurement(
         sketch=sketch,
         cosine=history.estimate_max_cosine(sketch, parent_version),
@@ -122,7 +123,7 @@ def measure_turn(
         repeated_slope=-float(whitened @ repeated),
         projection_error=repeated_norm * math.sqrt(collision_rate * float(whitened @ whitened)),
         parent_slope=float(parent_slopes.mean()),
-        deviation=float(slopes.std()),
+        deviation=math.sqrt(np.cov(slopes, aweights=counts)),
         parent_deviation=float(parent_slopes.std()),
         reference_deviation=limits.slope_deviation,
         example_count=gradient.example_count,

@@ -25,9 +25,14 @@ _MAX_LOGIT_COUNT = 1 << 23
 class SecretGradient(NamedTuple):
     calibrated: FloatArray
     """Of `compute_losses`, the result of `fit_calibrated_loss`, at `anchor`."""
-    example_count: int
+    indices: Indices
+    """Of its examples, by descending loss."""
     anchor: Weights
     compute_losses: LossFunction
+
+    @property
+    def example_count(self) -> int:
+        return len(self.indices)
 
 
 def count_gradient_examples(secret_data: Dataset, version: int) -> int:
@@ -52,14 +57,21 @@ def compute_secret_gradient(
     secret_data: Dataset,
     generator: np.random.Generator,
     version: int = 0,
+    *,
+    example_count: int | None = None,
 ) -> SecretGradient:
     """`anchor` is the mean of the last `count_anchor_versions` versions."""
-    indices = generator.permutation(len(secret_data))[
-        : count_gradient_examples(secret_data, version)
-    ]
-    arguments = runner, anchor, secret_data, indices
-    gradient = compute_mean_gradient(*arguments, compute_losses := fit_calibrated_loss(*arguments))
-    return SecretGradient(gradient, len(indices), anchor, compute_losses)
+    example_count = example_count or count_gradient_examples(secret_data, version)
+    indices = generator.permutation(len(secret_data))[:example_count]
+    arguments, losses = (runner, anchor, secret_data, indices), list[float]()
+    compute_losses = fit_calibrated_loss(*arguments)
+
+    def record_losses(model: nn.Module, batch: Batch, masks: torch.Generator) -> Tensor:
+        losses.extend((result := compute_losses(model, batch, masks)).tolist())
+        return result
+
+    gradient = compute_mean_gradient(*arguments, record_losses)
+    return SecretGradient(gradient, indices[np.argsort(losses)[::-1]], anchor, compute_losses)
 
 
 def compute_mean_gradient(
