@@ -75,6 +75,16 @@ _TEMPLATES = {
     "while it was cut off.",
     "fee_delay": "The fee is for delaying the next turn by {delay_ms} ms.",
 }
+# Earlier releases stored the measured values of secret tests.
+_MEASURED_TEMPLATES = _TEMPLATES | {
+    "copied_delta": "The change repeats an earlier one: their cosine is {value}, and the limit is "
+    "{limit}.",
+    "harm": "The loss on held-out examples rose by {value}, and the limit is {limit}.",
+    "group_harm": 'The loss on held-out examples of class "{class_name}" rose by {value}, and the '
+    "limit is {limit}.",
+    "no_benefit": "The change does not point toward a lower loss on held-out examples: its slope "
+    "is {value}, and {limit} is required.",
+}
 
 
 class Reason(Message, frozen=True, omit_defaults=True):
@@ -97,8 +107,9 @@ def describe_reasons(reasons: Iterable[Reason]) -> str:
 
 
 def _describe_reason(reason: Reason) -> str:
+    templates = _MEASURED_TEMPLATES if "value" in reason.values else _TEMPLATES
     try:
-        return _TEMPLATES[reason.code].format_map({"tensor_name": "the model", **reason.values})
+        return templates[reason.code].format_map({"tensor_name": "the model", **reason.values})
     except KeyError:  # The code belongs to retired rules.
         values = "".join(f", {name}={value}" for name, value in reason.values.items())
         return f"{reason.code}{values}."

@@ -18,7 +18,8 @@ from mirelay.weights.model_weights import Array, FloatArray, Weights
 # A validator's. The client has none, so that another processor's rounding cannot cause a forfeit.
 ROUNDING_TOLERANCE = 0.01
 
-_MIN_CONFIDENCE_NORM_RATIO = 0.15  # The tiny delta of a single class has an erratic confidence.
+# The small delta of a single class has an erratic confidence.
+_SMALL_NORM_RATIO, _SMALL_PRECONDITIONED_NORM_RATIO = 0.15, 0.5
 _BLOCK_SIZE = 1 << 16  # Bounds the rounding error of a sum in float32.
 _CODEC_MARGIN = 0.95  # Encoding the result again changes its norm by a few percent.
 
@@ -75,10 +76,8 @@ def has_low_confidence(
     limits: GateLimits, parent: Weights, delta: Delta, factor: float = 1.0
 ) -> bool:
     """Wrong labels shrink a classifier's output layer. So can honest data, so this only refuses."""
-    if (
-        limits.output_layer is None
-        or delta.norm < _MIN_CONFIDENCE_NORM_RATIO * limits.reference_norm
-    ):
+    min_ratio = _SMALL_NORM_RATIO if limits.error_factor > 1 else _SMALL_PRECONDITIONED_NORM_RATIO
+    if limits.output_layer is None or delta.norm < min_ratio * limits.reference_norm:
         return False
     return compute_confidence(limits.output_layer, parent, delta) < factor * limits.min_confidence
 
