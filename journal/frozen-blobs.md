@@ -1,42 +1,69 @@
-# Frozen weights as separate blobs (planned)
+# Frozen weights as separate blobs
 
 ## Problem
 
-SmolLM2-135M trains 25M of its parameters, but each snapshot has 538 MB without the tied output layer, which is written again. The frozen part
-is float32, although the checkpoint has bfloat16. These places handle it for each version or more often, by reading the code:
+A frozen parameter cost as much as a trained one. Each process hashed it for every version, copied it into the model for every evaluation,
+compared it in every check, wrote it into every snapshot, and initialized it at random for every model instance. It was float32, even if the
+checkpoint had bfloat16. A contributor needed 2.7 GB for SmolLM2-135M, and 11.6 GB for a frozen table of 1B parameters that has 2 GB.
 
-| Work | Where | When |
-|---|---|---|
-| Hash | `Weights.compute_hash`, from `contributor/submission.py`, `contributor/trainer.py`, `validator/jobs.py`, `validation/gate.py` (the midpoint), `client/synchronizer.py`, `client/transfers.py`, `client/exports.py` and `storage/snapshots.py` | Each version, in each process |
-| Hash | `validation/warmup.py`, `validation/calibrator.py`, `operator/offline_chain.py` | About three times for each turn of `init` |
-| Hash | `PrefixCache` | Each loaded snapshot |
-| Copy into the model | `bind_weights` in `tasks/model_state.py` | Each evaluation call and session |
-| Compare | `check_frozen_parameters`, from `tasks/session.py` | Each snapshot of a session |
-| Compare | `validation/weight_checks.py` | Each self-check and gate |
-| Write | `iterate_snapshot_parts`, from `storage/snapshots.py`, `client/exports.py` and `operator/process_check.py` | Each snapshot, checkpoint and export |
-| Read into new memory | `load_weights`, from `replica/blobs/replay.py`, `storage/snapshots.py` and `client/transfers.py` | Each replay, verification and download |
-| Transfer | `download_weights`, `replica/blobs/rebuilder.py`, `operator/publishing.py`, `operator/archiving.py` | Each snapshot |
-| Allocate and initialize at random | `ModelPool`, `create_initial_weights`, `load_checkpoint` | Each model |
+## Identity
 
-`genesis.weights.size_bytes` also sets the limits in `contributor/requirements.py`, the synchronizer's cache and the validator's `RecentWeights`.
-`Weights.copy`, segments and means already omit frozen tensors.
+| Option | Verdict |
+|---|---|
+| The manifest lists the blobs' hashes and offsets | The first plan. A hub file also has a header and the original trained blocks, so nobody could check a downloaded whole model against its weights hash. `init` would also need the files before its first hash. |
+| **The manifest has one hash of the frozen values, and the genesis record has the locations** | Built. Version 0 has the same hash in memory, in a hub file and in the operator's blob, in any exact precision. |
 
-## Plan
+Replicas replay and checkpoint without frozen tensors. The blobs are genesis blobs, so replication, repair and backup needed no code.
+The whole-model route joins ranges of the snapshot and of the blobs while it sends them. Writing that file would take 3.8 GB for each requested version of SmolLM2-1.7B.
 
-Each step works without the later ones.
+Tensors are matched to the hub's file by value, because transformers renames them and peft wraps them. An unmatched tensor, such as resampled
+positions, goes into one further blob. Three of the seven hub files that I looked at have misaligned data (DistilGPT2, ResNet-50 and timm's
+ResNet-18). Torch cannot safely compute from those, so the replicas alone serve their tensors.
 
-1. **Bind instead of copying.** `bind_weights` makes frozen parameters views, as it does trained ones, and `release_parameters` frees them. The
-   comparisons skip identical arrays. A read-only mapping then turns a task's write into a crash, so custom tasks keep their copy.
-   Built-in models are created without initializing frozen tensors.
-2. **Manifest format 2.** It lists frozen blobs by hash and size, and each frozen tensor's blob, offset and type, with bfloat16 held as `uint16`.
-   The manifest's hash then covers them, and `compute_hash` and snapshots omit them. Format 1 keeps its bytes, so released networks keep their hashes.
-3. **Store them as genesis blobs,** as `TaskSpecification.processor` is. `Genesis.blobs` gives replication, repair and backup, and `fetch_task`
-   downloads them. `GET /v1/versions/N/weights` and the export must still give a whole model, so they join the parts while streaming, and clients get
-   a route for the trained part. Mirrors must publish the blobs.
-4. **Use the hub's files as the blobs,** so that a client can verify and reuse its Hugging Face cache at `Backbone.revision`. Tensors that the import
-   merges, resamples or reorders go into one further blob.
-5. **Compute from bfloat16.** Under autocast nothing is converted. In float32, each layer is converted while it runs, which is exact.
-   The [prefix cache](chat-and-speech.md#computing-the-frozen-layers-once) makes that rare, and can then use the manifest's hash as its key.
+Mirelay's own downloader fetches from the hub, instead of `hf_hub_download`. It can then obey `--max-download`, stop at the recorded size, send no token,
+and resume on a replica. The cost: such a download does not fill the Hugging Face cache.
 
-Test with the stored releases, with a lost and a corrupt blob on a replica, and by the peak memory of SmolLM2-1.7B. One of its blocks has 67M
-parameters, so its default of one block already exceeds the budget of 25M.
+## Computing from 16 bits
+
+| Option | Verdict |
+|---|---|
+| Convert once | 6.6 GB for SmolLM2-1.7B |
+| Bind bfloat16 parameters | Code that reads `weight.dtype` or a table directly would silently compute in bfloat16. |
+| Convert in a hook of each module | Autograd keeps each converted matrix below an adapter. |
+| **A tensor subclass that reports float32** | Built. Views stay unconverted, so autograd saves nothing, and autocast gets the stored tensor. On an accelerator it wraps that device's copy, which has never run. |
+
+Milliseconds for both passes through a frozen linear layer, on three busy cores, best of three. The blocks were a prototype outside the subclass.
+
+| Matrix and input rows | Arithmetic | Stored in float32 | Converted whole | In blocks of 1M | **In blocks of 4M** |
+|---|---|---|---|---|---|
+| 8,192 x 2,048, 200 | float32 | 57 | 69 | 94 | 76 |
+| | float32, AVX2 | 75 | 84 | 110 | 109 |
+| | bfloat16 | 25 | 19, with no conversion | | |
+| 49,152 x 2,048, 120 | float32 | 218 | 432 | 451 | 311 |
+| | float32, AVX2 | 284 | 421 | 389 | 334 |
+| | bfloat16 | 82 | 53, with no conversion | | |
+
+Blocks lose time on the smaller matrix. They were chosen because they bound the temporary at 17 MB instead of 403.
+
+## Writes to a frozen parameter
+
+The full comparison after each snapshot is gone. A 16-bit parameter refuses every write. For the others, a session compares torch's version counter and a
+sample, which is the whole of a tensor up to 16,384 values. That misses a write through `data` to only part of a large tensor. `network init` hashes
+all values again after its training, and refuses such a task. The mapping is copy-on-write, so a write never reaches the file.
+
+## Creating models
+
+Built-in pretrained models are built on the meta device. A custom task's `create_model` runs unchanged, because skipping its initializers would change
+any seeded tensor that it creates later. Its parameters are freed at once, so each model instance costs their size for a moment.
+
+Importing SmolLM2-1.7B in `init` took 137 s and 14.3 GB. Assigning the loaded tensors, and keeping the checkpoint in 16 bits, gave 88 s and 10.5 GB.
+The rest is the comparison with the original model in float32.
+
+## Results
+
+RESULTS
+
+## What went wrong
+
+- F1150: a validator or contributor of a model from the hub crashed at its start, because `huggingface_hub` does not load its `constants`.
+  The tests had imported that module to redirect the cache. One now runs a new process.
