@@ -8,6 +8,7 @@ _M_MMAP_THRESHOLD = -3
 _M_ARENA_MAX = -8
 _MAX_RETAINED_BYTES = 128 << 20
 _MAX_HEAP_ALLOCATION_BYTES = 32 << 20  # The largest value that mallopt(3) permits.
+_MIN_MAPPED_ALLOCATION_BYTES = 2 << 20
 
 
 def retain_freed_memory() -> None:
@@ -16,6 +17,12 @@ def retain_freed_memory() -> None:
         libc = ctypes.CDLL(None)
         libc.mallopt(_M_MMAP_THRESHOLD, _MAX_HEAP_ALLOCATION_BYTES)
         libc.mallopt(_M_TRIM_THRESHOLD, _MAX_RETAINED_BYTES)
+
+
+def limit_heap_allocations() -> None:
+    """Reverse `retain_freed_memory` for large tensors, which fragment the heap."""
+    if platform.libc_ver()[0] == "glibc":
+        ctypes.CDLL(None).mallopt(_M_MMAP_THRESHOLD, _MIN_MAPPED_ALLOCATION_BYTES)
 
 
 def use_single_arena() -> None:

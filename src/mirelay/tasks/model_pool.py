@@ -9,6 +9,7 @@ from torch import nn
 from mirelay.tasks.backend import Backend
 from mirelay.tasks.format1_task import Format1Task
 from mirelay.tasks.frozen_parameters import allow_frozen_writes
+from mirelay.tasks.heap import limit_heap_allocations
 from mirelay.tasks.linear_kernels import use_onednn_kernels
 from mirelay.tasks.memory_guard import limit_model_memory, reserve_copies, skip_parameter_values
 from mirelay.tasks.model_state import create_manifest, release_parameters
@@ -16,6 +17,7 @@ from mirelay.tasks.pretrained.task import PretrainedTask
 from mirelay.tasks.task import Task
 
 _MIN_COPY_COUNT = 4  # Fewer than a contributor or a validator holds.
+_LARGE_FROZEN_COUNT = 500_000_000  # Memory is then scarcer than time (journal/frozen-blobs.md).
 
 
 class ModelPool:
@@ -28,6 +30,8 @@ class ModelPool:
         with limit_model_memory(_MIN_COPY_COUNT if module_name.startswith("mirelay.") else 0):
             model = self._create_model()
         self.manifest = create_manifest(model, allows_shared_memory=isinstance(task, Format1Task))
+        if sum(spec.element_count for spec in self.manifest.frozen_specs) >= _LARGE_FROZEN_COUNT:
+            limit_heap_allocations()
         self._idle_models = defaultdict(list, cpu=[self._prepare_model(model, "cpu")])
 
     @contextmanager

@@ -1,6 +1,7 @@
 """Presents frozen weights that are stored in 16 bits as float32 (journal/frozen-blobs.md)."""
 
 import math
+import threading
 from typing import Any, NoReturn, Self
 
 import torch
@@ -12,7 +13,9 @@ from mirelay.tasks.task import TaskError
 _ATEN = torch.ops.aten
 _SELECTING_OPERATORS = (_ATEN.embedding, _ATEN.index, _ATEN.index_select, _ATEN.gather)
 _OUTPUT_DIMENSIONS = {"aten::mm": 1, "mkldnn::_linear_pointwise": 0}  # Of the second operand.
-_MAX_CONVERTED_SIZE = 1 << 22  # A larger copy would not reuse the heap's pages.
+_MAX_CONVERTED_SIZE = 1 << 22
+
+_thread_state = threading.local()
 
 
 def _refuse_write(*_: object) -> NoReturn:
@@ -63,11 +66,7 @@ class WidenedTensor(Tensor):
             if func is _ATEN._to_copy.default and kwargs == {"dtype": stored.dtype}:
                 return stored.detach()  # As under autocast, which then converts nothing.
         dimension = _OUTPUT_DIMENSIONS.get(func.name())
-        if (
-            dimension is not None
-            and isinstance(args[1], cls)
-            and args[1].numel() > _MAX_CONVERTED_SIZE
-        ):
+        if dimension is not None and isinstance(args[1], cls):
             return _multiply_blocks(func, dimension, *args)
         args, kwargs = tree_map_only(cls, lambda tensor: tensor.stored.float(), (args, kwargs))
         return func(*args, **kwargs)
@@ -77,7 +76,22 @@ def _multiply_blocks(
     func: Any, dimension: int, input: Tensor, weight: WidenedTensor, *options: Any
 ) -> Tensor:
     """`options` is empty, or starts with the bias."""
-    blocks = weight.stored.chunk(math.ceil(weight.numel() / _MAX_CONVERTED_SIZE), dimension)
+    blocks = weight.stored.chunk(math.ceil(weight.numel() / _MAX_CONVERTED_SIZE) or 1, dimension)
     block_options = options and (None, *options[1:])
-    output = torch.cat([func(input, block.float(), *block_options) for block in blocks], dim=-1)
+    output = torch.cat(
+        [func(input, _convert_block(block), *block_options) for block in blocks], dim=-1
+    )
     return output if not options or options[0] is None else output.add_(options[0])
+
+
+def _convert_block(block: Tensor) -> Tensor:
+    """The result is valid until this thread's next call, which reuses its pages."""
+    if not block.is_cpu:
+        return block.float()
+    if block.stride(0) < block.stride(1):
+        return _convert_block(block.T).T
+    buffer: Tensor | None = getattr(_thread_state, "buffer", None)
+    if buffer is None or len(buffer) < block.numel():
+        with torch.inference_mode(False):
+            buffer = _thread_state.buffer = block.new_empty(block.numel(), dtype=torch.float32)
+    return buffer[: block.numel()].view(block.shape).copy_(block)
