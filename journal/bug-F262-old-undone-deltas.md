@@ -1,4 +1,4 @@
-# F262: old or disguised undone deltas can be paid again (open)
+# F262: old or disguised undone deltas could be paid again
 
 **Found by** testing the fix of [F62](bug-F62-undone-deltas.md).
 
@@ -17,4 +17,7 @@ The bound of 1,024 and the noisy sums would remain. A stricter limit would take 
 **Tried: a sketch of each delta in the ledger,** which needs no replay. In a simulation with 1,024 random undone deltas, 256 signs of random projections found every copy and every sum of 4, but 37 of 100 sums of 12, and 7 of 100 sums of 32.
 A cheater chooses the sum, so the new field was not added.
 
-**Test.** `tests/validator/test_following.py::test_old_undone_delta_is_not_paid`, which is expected to fail.
+**Fix.** Each validator keeps [a sketch of every delta](pay-score.md#the-history-of-deltas) on its disk, and a score omits the slope along undone deltas. Noise therefore
+hides nothing. Only audits wait for a replay.
+
+**Test.** `tests/validator/test_audits.py`.
