@@ -3,7 +3,7 @@
 A relay with AdamW ends far below pooled training. The proposal was one pass per turn, preconditioned with the population's [metric](metric.md).
 
 **Decision: pretrained models use Muon on gradients that are whitened on both sides,** with Polyak's step size and a [steered rate](rate-steering.md).
-On tuning data it closes two thirds of AdamW's gap on photos. **The target of 2 points is met on chat, and missed on photos and narrowly on speech.**
+On tuning data it closes two thirds of AdamW's gap on photos. **The target of 2 points is met on chat, and missed on photos (3.2) and speech (2.6).**
 
 | Accuracy (loss) | Photos, 100 classes | Chat | Speech |
 |---|---|---|---|
@@ -14,6 +14,7 @@ On tuning data it closes two thirds of AdamW's gap on photos. **The target of 2 
 | Pooled | 66.8 (1.18) | 56.5 (1.89) | 71.8 (0.79) |
 
 Pooled training had four settings on photos, and one each on chat and speech, against dozens for the relay. The true gaps are probably larger.
+An export of `4 + version // 2` versions looks better than the present `4 + version // 4`, although it lost 0.2 after 28 turns on photos. It was found after the reported runs had started, and is not adopted.
 
 ## Method
 

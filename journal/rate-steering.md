@@ -1,23 +1,35 @@
 # Steering the learning rate
 
-The best rate of the [preconditioned recipe](preconditioned-recipe.md) is about 4 on photos and 1 on text, so no default fits both.
+The best rate of the [preconditioned recipe](preconditioned-recipe.md) is about 3 on photos and 0.7 on chat and speech, so no default fits all.
 
-**Decision: validators steer it.** Every 8 versions they fit a parabola to the secret loss at the head, 8 versions earlier, and the midpoint.
-With its minimum at `s`, where 1 is the head, the rate is multiplied by `clip(s / 0.55, 1/2, 2)`. At version 0, three discarded trial turns on
-128 secret examples do the same. So a start up to 8 times too high is corrected before any contributor trains, and no accepted delta is rescaled.
+**Decision: validators steer it.** Every 8 versions they fit a parabola to the loss of 256 secret examples at the head, 8 versions earlier, and the midpoint.
+Its minimum is at `s`, where 1 is the head, and `c` is its second derivative over the lowest loss.
 
-| Accuracy (final rate), seed 1, depth 4, no gate | Start 4 times too low | Start at 2 | 4 times too high |
-|---|---|---|---|
-| CIFAR-100, fixed; 68.5 at the tuned rate of 4 | 65.3 | | 1.1, diverged |
-| CIFAR-100, steered | 67.7 (3.5) | 67.8 (3.2) | 68.0 (3.5) |
-| Fortunes, steered, around the manuals' tuned rate of 1.2 | 29.4 (1.1) | 29.5 (1.1) | 29.5 (1.0) |
+| Case | Multiplier, clipped to 1/2 and 2 |
+|---|---|
+| `s > 0.62` | `s / 0.62`, or 1 if `c >= 0.7` |
+| Otherwise | `min(1, (0.35 / c) ** 0.25) * min(1, (s / 0.35) ** 0.5)` |
 
-Steering removes the dependence on the start, but ends 0.4 to 0.7 points below the tuned fixed rate. Its three forward passes cost a third of the contributors' training time on photos.
-With mixed cheaters and the gate, seed 1 ended at rates of 3.0, 3.8, 1.3 and 1.1 on the four workloads, against 3.2, 3.3, 1.4 and 1.1 without either.
+A plateau has `s = 0.5` at any rate, so the prototype's `s / 0.55` lowered the rate without end. `c` measures the noise of the steps instead: at relative rates of
+1, 2 and 4 it was about 0.08, 0.25 and 0.7, with accuracies of 62.8, 66.3 and 67.2. Near the best rate it was mostly 0.2 to 0.8 on all four workloads.
+
+| Workload, depth 4, no gate | First rate | Last rate | Accuracy | Best fixed rate, without the codec |
+|---|---|---|---|---|
+| CIFAR-100 | 2.0, from trial turns | 3.5 | 63.6 | 63.7 |
+| The same, about 4 times too low | 0.55 | 4.1 | 63.2 | |
+| The same, about 4 times too high | 9 | 4.0 | 62.1 | |
+| 10 classes, head multiplied by 0.4 | 1.5 | 2.3 | 57.7 | 58.3 |
+| The same, by 0.5 | 1.0 | 2.2 | 56.4 | |
+| Speech | 0.75 | 0.89 | 69.2 | 70.3 |
+| Chat | 0.55 | 0.74 | 55.6 | |
+
+The ledger bounds the product of all multipliers to between 1/32 and 8, whatever cheaters do. AdamW and Muon keep their search: steering them was not measured.
 
 ## What failed
 
-CIFAR-100, seed 0.
+- **A first rate from one trial turn's `s`.** An unskewed turn at depth 1 tolerates far more than a chain: speech got 6.8, and diverged.
+  Trials now aim at `c = 0.04`, and can at most double the rate. Good rates had 0.01 to 0.07.
+- The prototype's targets, on CIFAR-100:
 
 | Rule | Accuracy (final rate) | Fixed rate of 4 |
 |---|---|---|
@@ -29,6 +41,7 @@ The head's best rate is below the export's, because averaging removes the noise 
 
 ## Open
 
-- A chain that no longer improves has `s = 0.5` at any rate, so its rate falls by about 9% every 8 versions, without end. No chain here exceeded 268 turns.
-  The product needs a floor, and a test of thousands of turns.
-- One measurement moves the rate by at most a factor of 2, but nothing bounds the product of many. No cheater aimed at the rate.
+**Late in a long chain the rate is a random walk (F1213).** An MLP ran 2,000 turns on 127 repeated collections of Fashion-MNIST. For 450 turns its rate stayed
+between 0.6 and the upper bound of 2.4. Then it ranged over the ledger's whole interval, down to 0.01 and up again. The export ended at 88.9%, against 85.5% after 60 turns,
+but its loss at 0.455 against 0.417. Repeated data overfits, so some reductions were right. At a small `c`, however, `s` is probably mostly sampling noise.
+Requiring a loss difference of two standard errors should fix that, and is untested.
