@@ -91,7 +91,7 @@ For 24.8M parameters of SmolLM2 on one thread, they take 0.4 and 1.2 s in bfloat
 
 - **"The two directions tie,"** as the prototype found. They do with 100 classes. Where a collection has one speaker, one topic or few classes,
   its gradient has a few dominant directions, and the natural direction oscillates: speech diverged at 6 times its best rate.
-- **"Version 0 should be calibrated."** An underconfident head gives every example a gradient for the blocks below it. At 0.15 and a high fixed rate, the chain diverged.
+- **"Version 0 should be calibrated."** An underconfident head gives every example a gradient for the blocks below it. At 0.15 and a high fixed rate, the chain diverged. With 10 classes, whose fitted head was overconfident, 0.4 beat 0.5 by 1.2 points, so the factor deserves more tuning.
 - **"The head version is nearly as good as the export."** With the natural direction on chat, it had 41.0 and the export 53.3.
 - The session first let this optimizer run during the backward pass, which only a tensor of 262,144 values triggers (F1210). The tests' models were smaller.
 

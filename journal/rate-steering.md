@@ -19,7 +19,7 @@ A plateau has `s = 0.5` at any rate, so the prototype's `s / 0.55` lowered the r
 | The same, about 4 times too low | 0.55 | 4.1 | 63.2 | |
 | The same, about 4 times too high | 9 | 4.0 | 62.1 | |
 | 10 classes, head multiplied by 0.4 | 1.5 | 2.3 | 57.7 | 58.3 |
-| The same, by 0.5 | 1.0 | 2.2 | 56.4 | |
+| The same, by 0.5 | 1.0 | 2.2 | 56.4 | 57.1 |
 | Speech | 0.75 | 0.89 | 69.2 | 70.3 |
 | Chat | 0.55 | 0.74 | 55.6 | |
 
