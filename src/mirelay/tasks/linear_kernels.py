@@ -20,7 +20,8 @@ IS_ONEDNN_AVAILABLE: bool = (
     and platform.machine() in ("x86_64", "AMD64")
 )
 # With AVX2 alone, oneDNN makes a step up to a quarter slower (journal/step-speed.md).
-CPU_CAPABILITIES = ("AVX512",)
+# So it does on a Xeon with AMX (journal/prefix-cache.md).
+CPU_CAPABILITIES = () if torch.cpu.get_capabilities().get("amx_tile") else ("AVX512",)
 
 _MAX_DIMENSION_COUNT = 5  # The limit of `to_mkldnn`.
 
