@@ -18,4 +18,4 @@ Offline, the gate accepted 35 such turns with rows of several sizes, and all 210
 **Cost.** A clipped turn keeps at most 0.81 of its delta. The cheater's turn is still accepted, and some later turns are scaled down, to as little as 0.23.
 A contributor with an earlier release still withdraws until an upgraded one has moved the statistics.
 
-**Test.** `tests/validation/test_stale_buffers.py`.
+**Test.** `tests/validation/test_public_checks.py`.

@@ -6,7 +6,6 @@ from typing import NamedTuple
 
 import numpy as np
 import torch
-from torch import Tensor
 from torch.utils.dlpack import from_dlpack
 
 from mirelay.tasks.metric.metric import Metric
@@ -28,8 +27,6 @@ class Delta(NamedTuple):
     values: FloatArray
     norm: float
     """In the metric. It is not finite if a parameter is not."""
-    direction: Tensor
-    """The whitened delta, with a Euclidean norm of 1."""
 
 
 def measure_delta(metric: Metric, parent: Weights, child: Weights) -> Delta:
@@ -37,7 +34,7 @@ def measure_delta(metric: Metric, parent: Weights, child: Weights) -> Delta:
     whitened = metric.multiply_vector(values, 0.5)
     blocks = torch.split(whitened, _BLOCK_SIZE)
     norm = math.sqrt(math.fsum(float(block @ block) for block in blocks))
-    return Delta(values.numpy(), norm, whitened.div_(norm or 1))
+    return Delta(values.numpy(), norm)
 
 
 def check_public_limits(

@@ -168,7 +168,7 @@ class SecretChecker:
             return Finding(ReasonCode.GROUP_HARM, group=group, is_near_limit=True)
         if limits.error_factor > 1 and decrease < 0:
             decrease *= _UNSTEERED_ASCENT_SHARE
-        count = gradient.example_count if gradient else 1
+        count = max(gradient.example_count, 1) if gradient else 1
         error = max(
             limits.compute_slope_error(delta.norm, count), float(harms.std()) / math.sqrt(count)
         )

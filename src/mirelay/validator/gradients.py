@@ -44,10 +44,6 @@ class GradientCache:
                     return entry.gradient
         return None
 
-    async def get_gradient(self, worker: Worker, version: int) -> SecretGradient:
-        gradient = await self.find_gradient(worker, version)
-        return gradient or await self.refresh_gradient(worker, version)
-
     async def refresh_gradient(self, worker: Worker, version: int) -> SecretGradient:
         """Compute a gradient at `version`, unless one is less than an interval old."""
         async with self._lock:

@@ -1,4 +1,4 @@
-"""A thread that evaluates the model. A validator has one each for gates, reviews and steering."""
+"""A thread that evaluates the model. Gates, reviews, steering and gradients each have one."""
 
 import asyncio
 import threading
