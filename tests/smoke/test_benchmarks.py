@@ -19,7 +19,7 @@ from tests.tasks.photo_files import write_photos
 PHOTO_SCENARIO = "scenarios/real/classification.toml"
 TEXT_SCENARIO = "scenarios/real/text.toml"
 SERVING_PORT = 20900  # The benchmark also uses the next one. Both are below the ephemeral range.
-covered_names = set()
+covered_names = {"frozen_prefix"}  # By test_frozen_prefix.py.
 
 
 def cover_benchmarks(*names):
