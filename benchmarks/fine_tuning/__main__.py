@@ -25,8 +25,9 @@ def run_relay(network, paths, turn_count, concurrency, thread_count):
         results = network.contribute_collections(paths, turn_count, concurrency, thread_count)
         elapsed_s = time.monotonic() - start_time
         for name, options in (("export", ()), ("version-0", ("--version", 0))):
-            network.export_file("model", "export", "--model-directory", name, *options)
-        (network.directory / "model.safetensors").unlink()
+            if not (network.directory / name).exists():
+                network.export_file("model", "export", "--model-directory", name, *options)
+                (network.directory / "model.safetensors").unlink()
         summary = {"elapsed_s": elapsed_s, "contributors": list(results.values())}
         return network.wait_for_settlement() | summary
 

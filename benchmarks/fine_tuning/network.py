@@ -56,7 +56,7 @@ class Network:
             for name in ("replica-0", "replica-1", "replica-2", "validator-0"):
                 arguments = name.partition("-")[0], f"network/{name}/config.toml"
                 stack.enter_context(self.start_process(name, *arguments))
-            self.run_command("network", "fund", 1_000_000)
+            self.run_command("network", "fund", 1_000_000, "--reference", "benchmark")
             yield
 
     def get_status(self):
@@ -82,7 +82,9 @@ class Network:
                     item.unlink()
 
         with ThreadPoolExecutor(concurrency) as executor:
-            while batch := paths[len(results) :][: turn_count - self.get_status()["version"]]:
+            while batch := paths[len(results) :][
+                : max(turn_count - self.get_status()["version"], 0)
+            ]:
                 list(executor.map(contribute_collection, batch))
         return results
 
