@@ -14,7 +14,8 @@ _PREFIX = """
 import asyncio, os, sys
 from pathlib import Path
 from mirelay.client.network_client import NetworkClient
-from mirelay.operator import administration, initialization, replacement
+from mirelay.operator import administration, replacement
+from mirelay.operator.genesis.directories import stage_network
 from mirelay.storage import directories
 operator, output = administration.Operator.load(Path(sys.argv[1])), Path(sys.argv[2])
 def kill_process(*arguments): os.kill(os.getpid(), 9)
@@ -30,7 +31,7 @@ NetworkClient.submit_request = kill_process
     "statement",
     [
         "asyncio.run(replacement.replace_replica(operator, 2, output, {}))",
-        "write_and_kill(initialization._stage_network(output))",
+        "write_and_kill(stage_network(output))",
         "write_and_kill(directories.create_temporary_directory(operator.directory))",
     ],
     ids=["replace", "init", "secret copy"],
