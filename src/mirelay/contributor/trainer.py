@@ -251,6 +251,7 @@ class Trainer:
     def encode_result(self, turn_id: int, trained: Weights, byte_share: float) -> EncodedTurn:
         self._byte_share = byte_share
         vars(self).pop("_child", None)  # The new one needs its memory.
+        trim_heap(trained)
         result, self._child = create_encoded_turn(
             turn_id,
             self.base,

@@ -21,6 +21,7 @@ from mirelay.tasks.backend_environment import (
     DEVICE_VARIABLE,
     PRECISION_VARIABLE,
 )
+from mirelay.tasks.heap import release_freed_memory
 from mirelay.tasks.linear_kernels import IS_ONEDNN_AVAILABLE
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Batch, Dataset, Indices, TaskError
@@ -180,6 +181,7 @@ def _practice_training(
         losses.append(compute_training_losses(model, batch, generator))
         return losses[0]
 
+    release_freed_memory()  # Another backend's tensors do not fit the heap's free blocks.
     runner.training_backend = backend
     with runner.start_session(
         weights,
