@@ -16,6 +16,7 @@ from mirelay.operator.backup import create_backup, verify_backup
 from mirelay.protocol.api import RecoveryState
 from mirelay.protocol.commands import RevertVersion
 from mirelay.protocol.records import Version
+from mirelay.protocol.types import BlobReference
 from mirelay.replica.blobs.archive_fallback import ArchiveFallback
 from tests.end_to_end import test_archive
 from tests.end_to_end.test_archive import wait_for_files
@@ -118,7 +119,7 @@ def test_undone_revert_is_optional_only_without_a_child(has_child):
     versions = [Version(0, None, "a"), Version(1, 0, "b", 1), Version(2, 1, "c", 2)]
     versions += [
         revert := Version(3, 2, "b", restored_version=1),
-        *[Version(4, 3, "d", 3)] * has_child,
+        *[Version(4, 3, "d", 3, (BlobReference("e" * 64, 1),))] * has_child,
     ]
     versions.append(head := Version(len(versions), len(versions) - 1, "a", restored_version=0))
     assert is_optional_checkpoint(revert, head, versions.__getitem__, 2) != has_child
