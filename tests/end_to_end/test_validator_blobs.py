@@ -7,8 +7,11 @@ import pytest
 
 from mirelay.client.exports import export_model
 from mirelay.client.metric_files import MetricFiles
+from mirelay.client.mirrors import get_blob_key
 from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.client.transfers import upload_segment
+from mirelay.operator.object_store import ObjectStore
+from mirelay.operator.publishing import Publisher
 from mirelay.protocol.api import NO_TURN_ID
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.network import Role
@@ -56,6 +59,8 @@ async def test_metric_is_kept_until_no_open_turn_has_it(start_network, tmp_path)
     path = await MetricFiles(client, tmp_path / "metrics").fetch_metric(await client.get_steering())
     assert path.read_bytes() == b"second metric"
     assert is_backed_up(network, replica_id, first)
+    await Publisher(client, mirror := ObjectStore(str(tmp_path / "mirror"))).publish_head()
+    assert await mirror.contains(get_blob_key(path.name))
     blob_count = (await client.get_replica_status(replica_id)).blob_count
     await network.validator.report_audit(open_turn.turn_id)
     await network.wait_for_settlement(open_turn.turn_id)
