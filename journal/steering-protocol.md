@@ -22,15 +22,18 @@ These follow by reasoning. No attack on the rate was measured here.
   That covers a start 4 times off, and ends the endless decay of a chain that no longer improves.
 - **A job outlasts the head.** An evaluation is replaced when the next is due. Steering must not be, or a job that takes longer than
   8 versions would never count. A late report makes the next one due at once. A recipe change, or a revert of its version, makes it obsolete.
-- **Every report names its metric,** even an unchanged one. So the code that replicates, repairs and backs up segments needed no new case,
-  and a name is released when the oldest open turn has a later revision.
+- **Every report names its metric,** even an unchanged one. So the code that replicates, repairs and backs up segments needed no new case.
 - **Only a new metric changes `terms_revision`.** Called devices then download it before they announce that they are ready.
   Followers prefetch it from the upload feed, because no entry commits while one waits for its blob.
 - **Steering has its own poll and thread.** In the loop of the audits, a long job would let five of them accumulate, which stops assignment.
 
 ## Bugs
 
-- **F1290.** An evaluation read its turn's metric, but it can outlive the turn, whose metric is then deleted. Found by reading.
+- **F1290.** An evaluation read its turn's metric, but it can outlive the turn, whose metric was then deleted. Found by reading.
 - **F1291.** In a rolling upgrade from 0.3.0, the old leader refused the new job kinds as malformed, and the new validator exited.
   Only `benchmarks.release_upgrade` found it. A validator now waits until the rules are upgraded. The rerun paid 14 turns under rules 4, and forfeited nothing.
+- **F1292.** Replicas first deleted a metric once no open turn had it. A log that is salvaged after the loss of every other disk can end
+  while a deleted metric is current. The ledger resumed, but nobody could train or judge. Seed 11 of the schedule `salvaged_log` found it, and so did 1 of 64 new seeds.
+  Voiding those turns and measuring again would need a path in the leader, the validator and the contributor that only a disaster runs.
+  **Replicas now keep every metric.** Their number is logarithmic: six in 5,000 versions, beside that of the genesis record.
 - A wrong guess: the thread alone did not isolate steering. The secret gradient first shared it, so audits on DINOv2 waited behind a job of 192 s.

@@ -20,7 +20,6 @@ from mirelay.ledger.rules import (
     undoing,
     verdicts,
 )
-from mirelay.ledger.state import LedgerState
 from mirelay.ledger.tables import ABSENT
 from mirelay.protocol import commands, events
 from mirelay.protocol.records import Outcome
@@ -176,10 +175,6 @@ def keep_turns_after_revert():
 
 def forget_reverted_inverses():
     return [patch.object(undoing, "_list_lost_undos", lambda state, version: [])]
-
-
-def release_metrics_of_open_turns():
-    return [patch.object(LedgerState, "min_steering_revision", LedgerState.steering_revision)]
 
 
 def skip_slot_check():
@@ -352,7 +347,6 @@ MUTANTS = {
         submit_during_gate,
         keep_turns_after_revert,
         forget_reverted_inverses,
-        release_metrics_of_open_turns,
         skip_slot_check,
         keep_stalling_members,
         charge_abandoned_turns,

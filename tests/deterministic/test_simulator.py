@@ -35,7 +35,6 @@ EXPECTED_VIOLATIONS = {
     "submit_during_gate": "second_submission",
     "keep_turns_after_revert": "invariant",
     "forget_reverted_inverses": "wrong_undo",
-    "release_metrics_of_open_turns": "unnamed_blob",
     "skip_slot_check": "wrong_slot",
     "keep_stalling_members": "no_progress",
     "charge_abandoned_turns": "honest_loss",

@@ -93,21 +93,23 @@ async def test_refused_turns_keep_their_deposits_and_the_second_returns_later(st
     assert delays_ms[1] >= (await network.client.get_status()).parameters.turn_duration_ms
 
 
-async def test_overturned_turn_voids_its_successor(start_network):
+async def test_successor_of_an_overturned_turn_submits_on_its_inverse(start_network):
     network = await start_network(window_ms=UNREACHED_WINDOW_MS)
     cheater, successor = await network.add_contributor(), await network.add_contributor()
     turn = await network.accept_turn(cheater)
     next_turn = await successor.start_turn()
     await network.validator.report_audit(turn.turn_id)
     challenger = await network.add_contributor()
-    await challenger.send_request(commands.OpenChallenge(turn.turn_id, BOND))
+    await challenger.send_request(commands.OpenChallenge(turn.turn_id, BOND, "evidence"))
     await network.validator.report_challenge(1, is_upheld=True)
     await check_settlement(network, cheater, turn.turn_id, Outcome.OVERTURNED, forfeited=DEPOSIT)
-    await check_settlement(network, successor, next_turn.turn_id, Outcome.VOIDED)
+    await network.validator.report_undo(turn.turn_id, head_version=1)
 
-    await network.operator.change_parameters({"window_ms": 1000}, "")
-    next_turn = await network.pay_turn(successor)
-    assert (next_turn.parent_version, next_turn.parent_hash) == (2, turn.parent_hash)
+    inverse = await network.synchronize()
+    await successor.submit_turn(next_turn)
+    await network.validator.report_gate(next_turn.turn_id)
+    next_turn = await network.wait_for_turn(next_turn.turn_id, lambda item: item.version)
+    assert (next_turn.parent_version, next_turn.parent_hash) == (2, inverse.weights_hash)
     await network.check_weights(0)
 
 

@@ -19,7 +19,6 @@ from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.storage.blobs import get_blob_path
 from mirelay.weights.snapshot import load_weights
 from tests.support.commands import run_mirelay_json, run_mirelay_process
-from tests.support.waiting import wait_until
 
 
 async def erase_leader(network):
@@ -40,7 +39,7 @@ def is_backed_up(network, replica_id, blob):
     return get_blob_path(directory, blob.hash).exists()
 
 
-async def test_metric_is_kept_until_no_open_turn_has_it(start_network, tmp_path):
+async def test_metrics_survive_a_lost_disk_and_reach_backups_and_mirrors(start_network, tmp_path):
     network = await start_network(3, window_ms=400)
     holder, client = await network.add_contributor(), network.client
     with pytest.raises(RequestError, match="Turn 0 does not exist"):
@@ -49,7 +48,7 @@ async def test_metric_is_kept_until_no_open_turn_has_it(start_network, tmp_path)
         await network.pay_turn(holder)
     terms_revision = holder.reply.terms_revision
     first = await network.validator.report_steering(1, b"first metric")
-    open_turn = await network.accept_turn(holder)
+    await network.pay_turn(holder)
     assert holder.reply.terms_revision == terms_revision + 1
     for _ in range(3):
         await network.pay_turn(holder)
@@ -61,13 +60,6 @@ async def test_metric_is_kept_until_no_open_turn_has_it(start_network, tmp_path)
     assert is_backed_up(network, replica_id, first)
     await Publisher(client, mirror := ObjectStore(str(tmp_path / "mirror"))).publish_head()
     assert await mirror.contains(get_blob_key(path.name))
-    blob_count = (await client.get_replica_status(replica_id)).blob_count
-    await network.validator.report_audit(open_turn.turn_id)
-    await network.wait_for_settlement(open_turn.turn_id)
-    await network.operator.set_paused(True)  # A disk records a commit with the next entry.
-    await wait_until(
-        lambda: client.get_replica_status(replica_id), lambda item: item.blob_count < blob_count
-    )
     await network.audit_ledger()
 
 

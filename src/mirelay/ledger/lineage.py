@@ -57,7 +57,7 @@ def is_optional_checkpoint(
     """
     if record.version == archived_count and record.restored_version is None:
         return False
-    if head.version > record.version and get_version(record.version + 1).segments:
+    if head.version > record.version and get_version(record.version + 1).restored_version is None:
         return False  # A saved version is built on it.
     while head.version > record.version:
         head = get_version(get_base_version(head) or 0)

@@ -135,12 +135,6 @@ class LedgerState(Struct, kw_only=True):
         return len(self.steering_history) - 1
 
     @property
-    def min_steering_revision(self) -> int:
-        """The first revision that an open or a future turn has."""
-        turn = self.oldest_open_turn
-        return turn.steering_revision if turn else self.steering_revision
-
-    @property
     def head(self) -> Version:
         return self.versions[-1]
 

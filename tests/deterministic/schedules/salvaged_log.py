@@ -33,6 +33,8 @@ def list_blobs_archived_from(entries, start_index):
         for event in entry.events:
             if isinstance(event, events.TurnSubmitted):
                 turn_segments[event.turn_id] = event.segments
+            elif isinstance(event, events.VersionAccepted) and event.inverse:
+                version_segments[event.version] = event.inverse.segments
             elif isinstance(event, events.VersionAccepted):
                 version_segments[event.version] = turn_segments.get(event.turn_id, ())
             elif isinstance(event, events.VersionsArchived):

@@ -48,5 +48,6 @@ class BlobAbandonment:
 
 
 def _is_pending(name: NamedBlob, applied_index: int, retention: BlobRetention) -> bool:
-    groups = (*retention.submission_names.values(), retention.metric_names.values())
-    return name.entry_index > applied_index or any(name in names for names in groups)
+    return name.entry_index > applied_index or any(
+        name in names for names in retention.submission_names.values()
+    )

@@ -1,7 +1,6 @@
 """Which blobs the committed ledger still needs: submissions, unarchived versions and metrics."""
 
 from collections.abc import Iterator
-from itertools import takewhile
 
 import msgspec
 
@@ -13,6 +12,7 @@ from mirelay.protocol import events
 from mirelay.protocol.entries import GENESIS_INDEX
 from mirelay.protocol.network import Genesis
 from mirelay.protocol.records import Inverse
+from mirelay.protocol.steering import Steering
 from mirelay.replica.blobs.inventory import NamedBlob
 from mirelay.replica.log_entries import iterate_operations
 
@@ -27,8 +27,8 @@ class BlobRetention(msgspec.Struct):
 
     submission_names: dict[int, list[NamedBlob]] = msgspec.field(default_factory=dict)  # By turn.
     version_names: AppendOnlyList[NamedBlob] = msgspec.field(default_factory=AppendOnlyList)
-    # By steering revision, in ascending order.
-    metric_names: dict[int, NamedBlob] = msgspec.field(default_factory=dict)
+    # By hash. None is released, because a salvaged log can end while any of them is current.
+    metric_names: dict[str, NamedBlob] = msgspec.field(default_factory=dict)
     archived_version_count: int = 0
     archived_name_count: int = 0  # Of the first items of `version_names`.
 
@@ -64,15 +64,11 @@ class BlobRetention(msgspec.Struct):
                     released += self.submission_names.pop(event.turn_id, ())
                 case events.VersionsArchived():
                     released += self._archive_versions(event.archive.version_count, ledger)
-                case events.SteeringChanged() if event.steering.metric:
-                    name = NamedBlob(entry.index, event.steering.metric)
-                    self.metric_names[event.revision] = name
-                    released.remove(name)
-        return released + self._release_metrics(ledger.state.min_steering_revision)
-
-    def _release_metrics(self, min_revision: int) -> list[NamedBlob]:
-        revisions = list(takewhile(lambda revision: revision < min_revision, self.metric_names))
-        return [self.metric_names.pop(revision) for revision in revisions]
+                case events.SteeringChanged(steering=Steering(metric=metric)):
+                    if metric is not None and metric.hash not in self.metric_names:
+                        self.metric_names[metric.hash] = name = NamedBlob(entry.index, metric)
+                        released.remove(name)
+        return released
 
     def _archive_versions(self, version_count: int, ledger: Ledger) -> list[NamedBlob]:
         versions = ledger.state.versions[self.archived_version_count : version_count]
