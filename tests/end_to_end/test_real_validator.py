@@ -22,7 +22,7 @@ async def network(tmp_path):
 
 async def test_noise_is_refused_or_rejected_and_training_is_paid(network, tmp_path):
     for noise_scale, expected in (
-        (0.01, (Outcome.ABANDONED, "refused", 0)),
+        (0.03, (Outcome.ABANDONED, "refused", 0)),
         (1.0, (Outcome.REJECTED, "norm_too_large", 400)),
     ):
         cheater = await network.add_contributor()

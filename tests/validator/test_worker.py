@@ -43,3 +43,15 @@ async def test_losses_of_two_backends_are_never_compared(tmp_path, monkeypatch):
         worker.checker.prepare_parent(head)
         forward_counts.append(worker.runner.forward_count)
     assert forward_counts == [64, 64, 128]
+
+
+async def test_samples_depend_on_the_secret_examples_and_the_subject(tmp_path, monkeypatch):
+    task, draws = load_task("synthetic-images", TINY_TASK_OPTIONS), []
+    monkeypatch.setattr("mirelay.validator.worker.load_pinned_task", lambda *_: task)
+    for seed, subject in ((0, "a"), (0, "a"), (0, "b"), (1, "a")):
+        path = write_dataset(tmp_path / "secret.json", seed, 1024)
+        with ThreadPoolExecutor(1) as executor:
+            worker = Worker(Mock(secret_data=path, thread_count=0), None, executor)
+            await worker.load_secret(task.load_dataset(path).compute_fingerprint())
+        draws.append(worker.create_generator(subject).random())
+    assert (draws[0], len(set(draws))) == (draws[1], 3)

@@ -47,7 +47,7 @@ class GateRunner:
         self._segments = segments
         self._gradients = gradients
         self._samples: dict[tuple[CopyDetector, str], FloatArray] = {}
-        self._next_parent: Weights | None = None
+        self._next_parent: tuple[int, Weights] | None = None
         self._refused_turn_ids: dict[int, set[int]] = {}  # By the latest parent's version.
 
     async def prepare_worker(self, version: int, head: Weights) -> None:
@@ -56,13 +56,18 @@ class GateRunner:
         _, limits = terms.load_settings(worker.runner.task, version)
         await worker.run_function(worker.select_backend, head, limits)
         await self.sample_ancestors(version)
-        self._next_parent = head
+        self._next_parent = version, head
         await self.prepare_next_gate()
 
     async def prepare_next_gate(self) -> None:
         """Evaluate the next parent while its child is still being trained."""
         parent, self._next_parent = self._next_parent, None
-        await self.worker.run_function(self.worker.checker.prepare_parent, parent)
+        if parent is not None:
+            await self.worker.run_function(self._prepare_parent, *parent)
+
+    def _prepare_parent(self, version: int, parent: Weights) -> None:
+        self.worker.seed_checker("parent", version, len(self._refused_turn_ids.get(version, ())))
+        self.worker.checker.prepare_parent(parent)
 
     async def sample_ancestors(self, version: int) -> list[FloatArray]:
         """Return samples for the test for copies. Only the newest versions are worth a replay."""
@@ -90,7 +95,7 @@ class GateRunner:
         terms = await self._terms.fetch_terms(turn)
         _, limits = terms.load_settings(worker.runner.task, version)
         _, parent = await self._reader.get_weights(version, turn.parent_hash)
-        self._next_parent = parent
+        self._next_parent = version, parent
         segments = await self._segments.take_segments(submission.segments)
         child = await worker.run_function(decode_submission, turn, submission, parent, segments)
         if isinstance(child, Reason):
@@ -105,13 +110,15 @@ class GateRunner:
             arguments = parent, child.weights, delta
             if finding := check_public_limits(limits, *arguments, ROUNDING_TOLERANCE):
                 return finding
+            self._prepare_parent(version, parent)
+            worker.seed_checker("child", child.weights_hash)
             return worker.checker.check_child(
                 limits, gradient, *arguments, len(refused_ids), ancestors
             )
 
         if (finding := await worker.run_function(check_child)) is None:
             self._reader.recent.add_weights(child)
-            self._next_parent = child.weights
+            self._next_parent = version + 1, child.weights
         elif not finding.is_exact:
             self._refused_turn_ids = {version: refused_ids | {turn.turn_id}}
         return convert_finding(worker.runner.task, finding)

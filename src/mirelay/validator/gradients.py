@@ -4,8 +4,6 @@ import asyncio
 from collections import deque
 from typing import NamedTuple
 
-import numpy as np
-
 from mirelay.validation.secret_gradient import (
     SecretGradient,
     compute_gradient_interval,
@@ -54,7 +52,11 @@ class GradientCache:
 
             def compute_entry() -> _Entry:
                 gradient = compute_secret_gradient(
-                    worker.runner, anchor, worker.secret_data, np.random.default_rng(), version
+                    worker.runner,
+                    anchor,
+                    worker.secret_data,
+                    worker.create_generator("gradient", lineage[-1].weights_hash),
+                    version,
                 )
                 return _Entry(worker.secret_data_hash, lineage[-1].version, gradient)
 

@@ -105,6 +105,7 @@ class JobRunner:
         terms, limits, parent, child = await self._prepare_turn(job.turn)
         if not (text := _require_field(job.challenge, "challenge").evidence):
             delta = await worker.run_function(measure_delta, terms.metric, parent, child)
+            await worker.run_function(worker.seed_checker, job.kind.value, job.turn.turn_id)
             finding = await worker.run_function(
                 worker.checker.find_severe_harm, limits, parent, child, delta
             )

@@ -3,7 +3,6 @@
 import asyncio
 import time
 
-import numpy as np
 from msgspec.structs import replace
 
 from mirelay.client.network_client import NetworkClient
@@ -59,7 +58,7 @@ class SteeringRunner:
             terms.metric,
             versions,
             version,
-            np.random.default_rng(),
+            self.worker.create_generator("steering", lineage[-1].weights_hash),
             has_metric=terms.steering.metric is not None,
             on_step=runner.start_step,
         )

@@ -9,6 +9,8 @@ from typing import ParamSpec
 
 import numpy as np
 import torch
+from blake3 import blake3
+from torch.utils._pytree import tree_leaves
 
 from mirelay.protocol.network import TaskSpecification
 from mirelay.protocol.node_config import ValidatorConfig
@@ -25,6 +27,7 @@ from mirelay.validator.secret_data import load_secret_data
 from mirelay.weights.model_weights import Weights
 
 _MAX_NORM_RATIO = 1.5
+_KEY_EXAMPLE_COUNT = 32
 
 _P = ParamSpec("_P")
 
@@ -62,6 +65,20 @@ class PausableRunner(ModelRunner):
     def _start_batch(self, batch: Batch) -> Batch:
         self.start_step()
         return batch
+
+
+def _derive_sampling_key(secret_data: Dataset) -> bytes:
+    """The dataset's fingerprint is public, so this hashes the content of some examples."""
+    hasher = blake3(derive_key_context="mirelay secret samples")
+    indices = np.linspace(0, len(secret_data) - 1, _KEY_EXAMPLE_COUNT).astype(np.int64)
+    for value in tree_leaves(dict(secret_data.load_batch(indices))):
+        if isinstance(value, torch.Tensor):
+            hasher.update(
+                value.detach().to_dense().flatten().contiguous().view(torch.uint8).numpy().tobytes()
+            )
+        else:
+            hasher.update(repr(value).encode())
+    return hasher.digest()
 
 
 class Worker:
@@ -132,6 +149,14 @@ class Worker:
         self.runner.evaluation_backend = other.runner.evaluation_backend
         self._delta_norm = other._delta_norm
 
+    def create_generator(self, *labels: str | int) -> np.random.Generator:
+        """Equal `labels` give equal draws, which nobody can predict without the secret examples."""
+        digest = blake3(repr(labels).encode(), key=self._sampling_key).digest()
+        return np.random.default_rng(int.from_bytes(digest))
+
+    def seed_checker(self, *labels: str | int) -> None:
+        self._generator.bit_generator.state = self.create_generator(*labels).bit_generator.state
+
     async def load_secret(self, secret_data_hash: str) -> None:
         await self.run_function(self._load_secret, secret_data_hash)
 
@@ -150,10 +175,12 @@ class Worker:
                 cache.clear_entries()
             else:
                 vars(task)["prefix_cache"] = vars(self._first_worker.runner.task)["prefix_cache"]
+        self._sampling_key = _derive_sampling_key(self.secret_data)
         if is_first:
             self.runner = PausableRunner(task, self.may_run, self._record_step)
         self._reset_checker()
         self.secret_data_hash = secret_data_hash
 
     def _reset_checker(self) -> None:
-        self.checker = SecretChecker(self.runner, self.secret_data, np.random.default_rng())
+        self._generator = self.create_generator("checker")
+        self.checker = SecretChecker(self.runner, self.secret_data, self._generator)
