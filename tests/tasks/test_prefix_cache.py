@@ -9,6 +9,7 @@ import torch
 from torch import nn
 
 from mirelay.contributor.cache_filling import CacheFiller
+from mirelay.tasks import backend_selection
 from mirelay.tasks.model_state import bind_weights, create_manifest, read_weights
 from mirelay.tasks.photos.augmentation import select_views
 from mirelay.tasks.pretrained.prefix_cache import PrefixCache
@@ -118,6 +119,19 @@ def test_filled_photos_train_without_the_frozen_layers(tmp_path, monkeypatch, li
     losses = (runner.compute_mean_loss(item, dataset) for item in (actual, expected))
     np.testing.assert_allclose(*losses, atol=1e-3)
     assert predict_text(runner, actual, path).splitlines()[0].endswith("% blue")
+
+
+def test_backends_are_compared_without_cache_misses(tmp_path, monkeypatch):
+    runner, weights, dataset = load_inputs(save_model(tmp_path / "model", "transformers", "vit"))
+    cache, practice = runner.task.prefix_cache, backend_selection._practice_evaluation
+
+    def practice_with_fixed_times(*arguments):
+        byte_count, (_, results) = cache.byte_count, practice(*arguments)
+        return 100 if cache.byte_count > byte_count else 1 + arguments[-1].is_optimized, results
+
+    monkeypatch.setattr(backend_selection, "_practice_evaluation", practice_with_fixed_times)
+    backend_selection.select_evaluation_backend(runner, weights, dataset)
+    assert not runner.evaluation_backend.is_optimized
 
 
 def test_views_depend_only_on_the_photo():

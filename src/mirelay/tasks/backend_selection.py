@@ -52,7 +52,9 @@ def select_training_backend(runner: ModelRunner, weights: Weights, dataset: Data
     """Set `runner.training_backend`. `weights` must not be at a minimum of the loss."""
     candidates = _list_candidates(is_bfloat16_allowed=True)
     practice = functools.partial(_practice_training, runner, weights, dataset)
-    runner.training_backend = _select_backend(candidates, practice, _MAX_TRAINING_ERRORS)
+    runner.training_backend = _select_backend(
+        candidates, _exclude_cache_misses(runner, practice), _MAX_TRAINING_ERRORS
+    )
     _logger.info("Training on %s", runner.training_backend)
 
 
@@ -83,7 +85,9 @@ def select_evaluation_backend(
     """
     candidates = _list_candidates(delta_norm > _MIN_DELTA_RATIO * _compute_rounding_norm(weights))
     practice = functools.partial(_practice_evaluation, runner, weights, dataset)
-    runner.evaluation_backend = _select_backend(candidates, practice, _MAX_EVALUATION_ERRORS)
+    runner.evaluation_backend = _select_backend(
+        candidates, _exclude_cache_misses(runner, practice), _MAX_EVALUATION_ERRORS
+    )
     _logger.info("Evaluating on %s", runner.evaluation_backend)
 
 
@@ -130,6 +134,18 @@ def _list_candidates(is_bfloat16_allowed: bool) -> list[Backend]:
 def _compute_rounding_norm(weights: Weights) -> float:
     blocks = from_dlpack(weights.parameters).split(_ROUNDING_BLOCK_SIZE)  # type: ignore[no-untyped-call]
     return math.hypot(*(float(block.dist(block.bfloat16().float())) for block in blocks))
+
+
+def _exclude_cache_misses(runner: ModelRunner, practice: _Practice) -> _Practice:
+    """Only the first backend of a precision computes the frozen layers, so it is timed again."""
+    if (cache := getattr(runner.task, "prefix_cache", None)) is None:
+        return practice
+
+    def practice_with_cache(backend: Backend) -> tuple[float, Sequence[Tensor]]:
+        byte_count, result = cache.byte_count, practice(backend)
+        return practice(backend) if cache.byte_count > byte_count else result
+
+    return practice_with_cache
 
 
 def _select_backend(
