@@ -74,6 +74,9 @@ class RandomChain:
     async def run_function(self, function, *arguments, **keywords):
         return function(*arguments, **keywords)
 
+    def create_generator(self, *labels):
+        return np.random.default_rng(0)
+
     async def start_auditor(self):
         auditor = Auditor(self, self, LostVersions(self), self.path, seed=0)
         await auditor.record_versions(self.state.head.version, self.metric)

@@ -69,7 +69,7 @@ class Auditor:
                 parent_version=turn.parent_version,
                 parent=versions[0],
                 child=versions[1],
-                generator=self._generator,
+                generator=worker.create_generator("audit", turn.turn_id),
                 recipe=recipe,
             )
         score_micros, subject_hash = measurement.compute_score_micros(), compute_subject_hash(turn)
