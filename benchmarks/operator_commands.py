@@ -14,7 +14,6 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import click
-import msgspec
 import numpy as np
 
 from benchmarks.verdicts import create_verdicts
@@ -36,6 +35,7 @@ from mirelay.simulation.light_clients.prefill import prefill_ledger, sign_regist
 from mirelay.storage.blobs import BlobStore
 from mirelay.storage.keys import load_key
 from mirelay.tasks.recipe import RecipeSettings
+from mirelay.validation.public_limits import GateLimits
 from mirelay.weights.manifest import Manifest, TensorRole, TensorSpec
 from mirelay.weights.model_weights import Weights
 from mirelay.weights.segment import encode_turn
@@ -44,8 +44,16 @@ _VERSION_COUNT = 8
 _ROW_LENGTH = 1000
 
 
-class _Calibration(msgspec.Struct):
-    """No validator runs, so nothing reads the calibration."""
+# No validator runs, so any limits do.
+_LIMITS = GateLimits(
+    step_count=1,
+    max_step_count=1,
+    reference_norm=1,
+    min_norm=0,
+    max_norm=1,
+    euclidean_norm=1,
+    max_buffer_changes={},
+)
 
 
 def create_weights(parameter_count: int) -> Weights:
@@ -147,7 +155,7 @@ def main(account_count: int, parameter_count: int) -> None:
         specification = NetworkSpecification(
             name="benchmark", task="none", turn_seconds=180, replicas=replicas, **paths
         )
-        model = InitialModel(weights, RecipeSettings(optimizer="task"), _Calibration(), "0" * 64)
+        model = InitialModel(weights, RecipeSettings(optimizer="task"), _LIMITS, "0" * 64)
         layout = write_network(specification, model, directory / "network")
         asyncio.run(prefill_ledger(layout, sign_history(layout, weights, account_count)))
         with LocalCluster(layout) as cluster:

@@ -45,7 +45,11 @@ class Chain:
         self.secret_data, self.forger_data = self.create_dataset(1024), self.create_dataset(2048)
         training_data = self.create_dataset(20_000)
         specification = NetworkSpecification(
-            training_data=Path(), secret_data=Path(), step_count=step_count, seed=seed
+            task="synthetic-images",
+            training_data=Path(),
+            secret_data=Path(),
+            step_count=step_count,
+            seed=seed,
         )
         weights = self.runner.create_initial_weights(seed)
         inputs = TrainingInputs(self.runner, weights, False, training_data, self.secret_data)

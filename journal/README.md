@@ -64,7 +64,11 @@ list the open ones. [Fault schedules](fault-schedules.md) describes what the sim
 - [A preconditioned recipe](preconditioned-recipe.md): one pass against today's recipe and pooled training.
 - [Rate steering](rate-steering.md): validators steer the learning rate by the secret loss.
 - [A bounded gate](bounded-gate.md): a cap and one slope test against today's gate, with pay.
-- [Recipe integration](recipe-integration.md): the plan for moving those three into the product.
+- [The metric](metric.md): covariances for any model, their size, and what they reveal.
+- [The steering protocol](steering-protocol.md): how the rate, the metric and the limits reach each turn.
+- [The score](pay-score.md) and [the reward](pay-formula.md): pay in standard errors, and its suspension.
+- [Against pooled training](pooled-comparison.md): four real tasks, and attacks on the gate.
+- [Undo](undo.md): subtracting one turn, and when the parent is restored instead.
 - [The validation rule](validation-rule.md): cached outputs against the repaired slope test.
 - [Evaluating the rule](gate-evaluation.md): cheaters tuned against it, on seven tasks.
 - [Reused data](reused-data.md): an adaptive limit for copies, pay for overfitting, and a held-out task that failed.
@@ -86,7 +90,11 @@ list the open ones. [Fault schedules](fault-schedules.md) describes what the sim
 ## Tasks
 
 - [Chat and speech](chat-and-speech.md): two built-in tasks on one layer for pretrained models.
-- [Frozen blobs](frozen-blobs.md): the plan for taking frozen weights out of each version.
+- [Frozen blobs](frozen-blobs.md): taking frozen weights out of each version.
+- [The prefix cache](prefix-cache.md): computing the frozen layers once.
+- [The phases of init](init-phases.md), [version 0](version-0.md) and [trained layers](trained-layers.md): defaults for a pretrained model.
+- [Leakage](leakage.md), [private turns](private-turns.md) and [personal data](personal-data.md): what a delta reveals, and two defenses.
+- [The join link](join-link.md), [the background service](background-service.md) and [review](review.md): the contributor's tools.
 - [The image task](synthetic-task.md): synthetic data that keeps a model learning.
 - [The token task](second-task.md): a second architecture, loss and optimizer for the gate.
 - [The photo tasks](photo-tasks.md): recipes, the index, and data from other distributions.

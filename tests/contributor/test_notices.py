@@ -22,17 +22,24 @@ async def test_privacy_notice_precedes_the_first_ticket(network, capsys):
 @pytest.mark.parametrize(
     ("task_name", "expected_topics"),
     [
-        ("masked-photos", {"half of the photos"}),
-        ("photo-classes", {"half of the photos", "mix of classes"}),
-        ("next-byte", {"3 of 4 passages", "8 of 8"}),
-        ("custom", {"half of the photos", "mix of classes", "3 of 4 passages", "8 of 8"}),
+        ("masked-photos", {"photos"}),
+        ("photo-classes", {"photos", "mix of classes"}),
+        ("chat", {"conversations", "test a guess"}),
+        ("speech", {"recordings", "test a guess"}),
+        ("next-byte", {"passages", "test a guess"}),
+        ("custom", {"mix of classes", "test a guess"}),
     ],
 )
 def test_privacy_notice_fits_the_task(task_name, expected_topics):
     text = " ".join(list_privacy_notices(task_name))
-    topics = ("half of the photos", "mix of classes", "3 of 4 passages", "8 of 8")
+    topics = ("photos", "mix of classes", "conversations", "recordings", "passages", "test a guess")
     assert {topic for topic in topics if topic in text} == expected_topics
-    assert "offline prototypes" in text
+    assert "can reveal more" in text
+
+
+def test_privacy_notice_names_only_a_recorded_epsilon():
+    assert "epsilon 8" in list_privacy_notices("chat", '{"epsilon": 8.0}')[-1]
+    assert list_privacy_notices("chat", '{"epsilon": null}') == list_privacy_notices("chat")
 
 
 def test_index_summary_counts_the_distinct_photos_of_each_class(tmp_path, capsys):

@@ -19,7 +19,7 @@ from tests.tasks.photo_files import write_photos
 PHOTO_SCENARIO = "scenarios/real/classification.toml"
 TEXT_SCENARIO = "scenarios/real/text.toml"
 SERVING_PORT = 20900  # The benchmark also uses the next one. Both are below the ephemeral range.
-covered_names = {"frozen_prefix"}  # By test_frozen_prefix.py.
+covered_names = set()  # A file `test_NAME.py` covers the benchmark NAME too.
 
 
 def cover_benchmarks(*names):
@@ -33,6 +33,8 @@ def test_every_documented_scenario_and_benchmark_has_a_run():
     benchmark_names = set(re.findall(r"\bbenchmarks[./](\w+)", text))
     scenario_paths = set(re.findall(r"\bscenarios/[\w/-]+\.toml", text))
     assert benchmark_names and scenario_paths
+    file_names = {path.stem for path in ROOT_DIRECTORY.glob("tests/smoke/test_*.py")}
+    benchmark_names -= {name.removeprefix("test_") for name in file_names}
     assert benchmark_names - covered_names == set()
     assert scenario_paths - set(SCENARIO_PATHS) == set()
 

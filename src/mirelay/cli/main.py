@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 import click
 
 from mirelay.cli.common import configure_logging, get_reserved_output, report_expected_errors
-from mirelay.cli.output_watchdog import SIGNAL_EXIT_CODE_BASE, exit_if_output_is_blocked
+from mirelay.cli.output_watchdog import exit_if_output_is_blocked
 from mirelay.operator.threads import skip_unsafe_finalization
 from mirelay.tasks.imports import freeze_imports
 
@@ -99,10 +99,6 @@ class _LazyGroup(click.Group):
                 return super().invoke(ctx)
         except KeyboardInterrupt:
             exit_if_output_is_blocked(signal.SIGINT, get_reserved_output())
-            raise
-        except SystemExit as error:  # From the signal handler of `network recalibrate`.
-            if isinstance(error.code, int) and error.code > SIGNAL_EXIT_CODE_BASE:
-                exit_if_output_is_blocked(error.code - SIGNAL_EXIT_CODE_BASE, get_reserved_output())
             raise
 
 

@@ -158,7 +158,11 @@ class Session:
             click.echo(f"Each turn locks a deposit of {deposit} credits.", err=True)
             if not account.turn_ids:
                 click.echo("Before your first turn (Ctrl-C stops):", err=True)
-                for paragraph in list_privacy_notices((await client.get_genesis()).task.name):
+                task_name, record = (
+                    (await client.get_genesis()).task.name,
+                    await client.get_recipe(None),
+                )
+                for paragraph in list_privacy_notices(task_name, record.recipe_json):
                     click.echo(wrap_text(paragraph, "- ", "  "), err=True)
             return await self._verify_limits(client)
 
