@@ -29,6 +29,7 @@ from tests.contributor.network import (
 )
 from tests.contributor.scripted import HeldTraining
 from tests.support.commands import run_mirelay_process
+from tests.support.waiting import wait_until
 
 
 async def wait_for_log(caplog, text, count=1):
@@ -77,6 +78,7 @@ async def test_trigger_overturns_a_backdoor_and_the_chain_continues(tmp_path, ga
         assert json.loads(output)["net_credits"] == 200, output
         assert (await network.get_account(watcher)).balance == BALANCE + 100
         assert (await network.client.get_turn(2)).settlement.outcome is Outcome.OVERTURNED
+        await wait_until(network.client.get_head, lambda head: head.version == 4)
         (turn,) = await network.contribute(honest)
         versions = await network.client.get_versions(0)
         assert (turn.parent_version, turn.version) == (4, 5)
