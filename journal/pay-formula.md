@@ -34,4 +34,16 @@ distribution, and the recent scores. It needs no further state, and publishes no
 - **The mean square is a good scale.** Three accounts with five times the honest score cut honest pay from 22 to 6. So the scale limits each level to twice the median.
 - **Thresholds can rise without limit.** If few turns exceed one, chance selects it, and noise earned 0.36 to 0.52 of honest pay in a simulation. Pay is suspended instead.
 
-The minimum favours small turns: 32 examples earn about 0.3 of the pay of 128.
+## Results with the gate
+
+Seeds 1 and 2 tuned nothing. The last column is the highest mean of 9 to 13 strategies, with 15 to 22 probes each, so chance inflates it.
+
+| CIFAR-100 | Secret examples | Turns | Under a fifth | Best probe over honest pay |
+|---|---|---|---|---|
+| Two blocks, seed 1, before F1250 was fixed | 1,024 | 200 | 12% | 0.10 |
+| Seed 2 | 1,024 | 200 | 11% | **0.41**, self-training |
+| A head, 40 photos a turn, seed 1, in periods of 200 turns | 1,024 | 1,000 | 5, 13, 24, 20, 23% | **0.25, 0.34, 0.37, 0.36, 0.37** |
+| The same | 16,384 | 1,000 | 7, 9, 9, 10, 15% | 0.15, 0.19, 0.12, **0.21, 0.45** |
+
+The last two figures are from `history-mixture`. Gradients are then 19 to 31 versions apart, more than the 16 deltas that the score removes, which may be the cause.
+The head's honest slope stayed near 1.5 with 1,024 examples, so the ledger reported nothing. The target for strategies without data is **missed**.
