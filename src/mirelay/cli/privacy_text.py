@@ -11,14 +11,14 @@ _TEXT_DISCLOSURE = (
 )
 # The share of a turn that the strongest attack recognized, and the further notices.
 _DISCLOSURES = {
-    "photo-classes": ("over 9 of 10 photos", [f"A turn {_CLASS_DISCLOSURE}"]),
+    "photo-classes": ("all photos", [f"A turn {_CLASS_DISCLOSURE}"]),
     "masked-photos": ("about 1 of 14 photos", []),
-    "chat": ("nearly all conversations", [_TEXT_DISCLOSURE]),
-    "speech": ("about 1 of 4 recordings", [_TEXT_DISCLOSURE]),
+    "chat": ("all conversations", [_TEXT_DISCLOSURE]),
+    "speech": ("about 1 of 3 recordings", [_TEXT_DISCLOSURE]),
     TEXT_TASK_NAME: ("over 8 of 10 passages", [_TEXT_DISCLOSURE]),
 }
 _CUSTOM_DISCLOSURES = (
-    "nearly all examples",
+    "all examples",
     [f"With labelled data, a turn {_CLASS_DISCLOSURE}", _TEXT_DISCLOSURE],
 )
 
