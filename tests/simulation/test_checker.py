@@ -83,6 +83,13 @@ def append_unsigned_inverse(run):
     append_inverse(run, 100)
 
 
+@expect_violation("check_undone_turns", "leaves 25% of a whole undo")
+def subtract_part_of_a_backdoor(run):
+    undo = {"version": 1, "is_whole": True}
+    run.entries[-1]["events"].append({"type": "undo_requested", "undo": undo})
+    append_inverse(run, 75)
+
+
 @expect_violation("check_undone_turns", "subtracts more of 1")
 def subtract_delta_twice(run):
     append_inverse(run, 75)

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from mirelay.client.lineage_mean import LineageMean
 from mirelay.protocol.api import NO_TURN_ID, UndoTerms
 from mirelay.protocol.records import Version
 from mirelay.validation.undo import create_inverse, subtract_delta
@@ -62,3 +63,12 @@ def test_inverse_fails_only_if_the_parent_is_clearly_better(offset, is_kept):
 def test_buffer_returns_only_if_no_later_turn_has_replaced_it(head_buffer, expected):
     versions = [create_weights(0, 0, buffer) for buffer in (head_buffer, 1, 2)]
     assert subtract_delta(*versions, 1).buffers["buffer"] == expected
+
+
+def test_mean_lacks_the_parameters_and_the_buffer_of_an_undone_turn():
+    mean = LineageMean()
+    mean.add_version(Version(0, None, ""), create_weights(0, 0, 1))
+    mean.add_version(Version(1, 0, ""), create_weights(0, 1, 9))
+    mean.add_version(Version(2, 1, "", inverted_version=1), create_weights(0, 0, 1))
+    assert mean.get_weights().buffers["buffer"] == 1
+    assert not mean.get_weights().parameters.any()

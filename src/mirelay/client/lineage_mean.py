@@ -14,9 +14,11 @@ class LineageMean:
         """Add consecutive versions, oldest first. `weights` must not change until the next call."""
         if record.inverted_version is not None and self._parent is not None:
             count = sum(version >= record.inverted_version for version in self._versions)
-            inverse = weights.parameters - self._parent.parameters
-            inverse *= count / len(self._versions)
-            self._mean.get_weights().parameters += inverse
+            mean, share = self._mean.get_weights(), count / len(self._versions)
+            mean.parameters += share * (weights.parameters - self._parent.parameters)
+            for name, buffer in mean.buffers.items():
+                if buffer.dtype.kind == "f":
+                    buffer += share * (weights.buffers[name] - self._parent.buffers[name])
         self._mean.add_weights(weights)
         self._versions.append(record.version)
         self._parent = weights

@@ -1,6 +1,5 @@
 """Runs an undo job. Submissions wait for it, so it uses the thread of the gates."""
 
-import numpy as np
 from msgspec.structs import replace
 
 from mirelay.client.network_client import NetworkClient
@@ -37,7 +36,7 @@ async def undo_turn(
         head_weights,
         parent,
         child,
-        np.random.default_rng(),
+        worker.create_generator("undo", turn.turn_id),
     )
     subject_hash = compute_subject_hash(turn)
     report = ReportUndo(turn.turn_id, subject_hash, head.version, head.weights_hash)

@@ -25,10 +25,14 @@ def check_undone_turns(ledger: LedgerView, history: History) -> Iterator[str]:
     versions: dict[int, int] = {}  # Of the head's turns, by turn id.
     inverses: list[tuple[int, int, int]] = []  # Of the head: version, inverted version, percent.
     overturned_ids: set[int] = set()
-    for event in ledger.merge_events("version_accepted", "turn_closed", "turn_submitted"):
-        turn_id = event["turn_id"]
-        if event["type"] == "turn_closed":
-            overturned_ids |= {turn_id} if event["outcome"] == "overturned" else set()
+    min_percents: dict[int, int] = {}  # By version, for its latest undo.
+    event_types = "version_accepted", "turn_closed", "turn_submitted", "undo_requested"
+    for event in ledger.merge_events(*event_types):
+        turn_id = event.fields.get("turn_id")
+        if event["type"] == "undo_requested":
+            min_percents[event["undo"]["version"]] = 100 * event["undo"]["is_whole"]
+        elif event["type"] == "turn_closed":
+            overturned_ids |= {event["turn_id"]} if event["outcome"] == "overturned" else set()
         elif event["type"] == "turn_submitted":
             remaining = {versions[item] for item in overturned_ids if item in versions}
             if remaining := remaining.difference(item[1] for item in inverses):
@@ -40,6 +44,8 @@ def check_undone_turns(ledger: LedgerView, history: History) -> Iterator[str]:
             percent = sum(item[2] for item in inverses if item[1] == version)
             if percent > 100 or version not in versions.values():
                 yield f"version {event['version']} subtracts more of {version} than its parent has"
+            if percent < min_percents.get(version, 0):
+                yield f"version {event['version']} leaves {100 - percent}% of a whole undo"
         else:
             restored = event["restored_version"]
             versions = {key: version for key, version in versions.items() if version <= restored}
