@@ -3,8 +3,8 @@
 import pytest
 from playwright.async_api import expect
 
+from mirelay.protocol.links import encode_link
 from mirelay.protocol.network import Role
-from mirelay.protocol.tokens import encode_invite
 from tests.dashboard.pages import check_download, submit_search
 
 
@@ -17,7 +17,7 @@ async def test_pages_and_downloads_work_behind_the_documented_proxy(proxy_url, p
     turn, requested_urls = await network.accept_turn(await network.add_contributor()), []
     page.on("request", lambda request: requested_urls.append(request.url))
     await page.goto(proxy_url.rstrip("/"))
-    await expect(page.locator("#join")).to_contain_text(encode_invite(network.invite))
+    await expect(page.locator("#join")).to_contain_text(encode_link(network.invite))
     await page.locator("#chain").get_by_role("link", name="v1").click()
     await check_download(page, network, turn)
     await submit_search(page, turn.account_id[:8])

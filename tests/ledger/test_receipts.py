@@ -115,5 +115,5 @@ def test_receipt_starts_with_a_plain_sentence_that_names_the_class(driver):
         "Turn 1 abandoned: Your training was not used because in a test it made the model worse "
         'at "cat", and it cost you nothing.'
     )
-    assert 'raises the loss on held-out examples of class "cat"' in "".join(lines)
+    assert 'class "cat" rose by 1.2, and the limit is 0.4.' in "".join(lines)
     assert last_line.startswith('  Next:     Check that your examples of "cat"')
