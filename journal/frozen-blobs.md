@@ -61,7 +61,29 @@ The rest is the comparison with the original model in float32.
 
 ## Results
 
-RESULTS
+[Weights](../docs/weights.md#memory) has the peaks. SmolLM2-1.7B ran with one replica, one validator, and a new `mirelay contribute --once` for each turn,
+on Schema-Guided Dialogue. Its learning rate was fixed at 0.4. The validator read its secret examples' frozen layers from the cache of `init`, and
+the contributors had no such cache. Times are from assignment to submission. The cores were shared, so they are upper bounds.
+
+| Turns | Change | Arithmetic | Seconds | Contributor | Rewards |
+|---|---|---|---|---|---|
+| 1 | | bfloat16 | 40 | 6.90 GB | 100 |
+| 2 | One conversion buffer, and no heap for tensors above 2 MB | bfloat16 | 56 | 6.07 GB | 15 |
+| 3 | | float32, AVX2 | 130 | 5.91 GB | 16 |
+| 4 to 7 | `malloc_trim` before encoding and before each practice step | bfloat16 | 57, 60, 76, 48 | 5.95, 5.73, 5.94, 5.75 GB | 15, 8, 9, 14 |
+| 8 to 10 | | bfloat16 | | 5.76, 5.72, 5.76 GB | Not read |
+
+I had counted the float32 copies of the trained block, at 0.27 GB each, and expected 5.7 GB. The excess was glibc's heap: in the float32 practice step,
+small live tensors separated the freed blocks, and it grew by 0.1 GB in each layer. The two changes of turn 2 were not measured apart, and their cost in time
+is within the load's noise. The trim alone took DINOv2-Small from 2.59 GB to 2.30.
+
+The validator had 10.15 GB at version 1 before those changes. Afterwards it had 6.7 GB at version 2, and 10.16 GB from version 6 to 10, over two steering jobs.
+It keeps more gradients later, at 0.54 GB each. Longer conversations, rebases and a longer chain were not measured.
+
+The first contributor had an empty Hugging Face cache. The hub did not answer within 15 s, so she got the 3.4 GB from the replica, whose memory stayed at 0.11 GB.
+DINOv2-Small's file did arrive from the hub, resumed after its first megabyte.
+
+Whisper's 30 turns, and 23 of SmolLM2-135M with 7 blocks, are from three-replica networks. The networks with 12 blocks (1.82 GB) and with DINOv2-Small had a shortened `init`.
 
 ## What went wrong
 
