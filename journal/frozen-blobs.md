@@ -71,7 +71,7 @@ the contributors had no such cache. Times are from assignment to submission. The
 | 2 | One conversion buffer, and no heap for tensors above 2 MB | bfloat16 | 56 | 6.07 GB | 15 |
 | 3 | | float32, AVX2 | 130 | 5.91 GB | 16 |
 | 4 to 7 | `malloc_trim` before encoding and before each practice step | bfloat16 | 57, 60, 76, 48 | 5.95, 5.73, 5.94, 5.75 GB | 15, 8, 9, 14 |
-| 8 to 10 | | bfloat16 | | 5.76, 5.72, 5.76 GB | Not read |
+| 8 to 10 | | bfloat16 | 34, 42, 30 | 5.76, 5.72, 5.76 GB | 18, 15, 12 |
 
 I had counted the float32 copies of the trained block, at 0.27 GB each, and expected 5.7 GB. The excess was glibc's heap: in the float32 practice step,
 small live tensors separated the freed blocks, and it grew by 0.1 GB in each layer. The two changes of turn 2 were not measured apart, and their cost in time
