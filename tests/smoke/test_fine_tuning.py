@@ -12,7 +12,8 @@ FIRST_PORT = 20910  # The six ports are below the ephemeral range.
 
 @pytest.fixture
 def directory(tmp_path):
-    save_chat_model(tmp_path / "model")
+    path = save_chat_model(tmp_path / "model") / "tokenizer_config.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"eos_token": "<end>"}))
     (tmp_path / "collections").mkdir()
     counts = {"training": 256, "secret": 1024, "test": 32}
     counts |= {f"collections/{index}": 128 for index in range(5)}
