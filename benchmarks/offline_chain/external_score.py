@@ -33,7 +33,8 @@ def score_chat(model_directory, test_path):
             len(prompt["input_ids"]),
             tokenizer.apply_chat_template(messages)["input_ids"],
         )
-        tokens = torch.tensor(tokens[: tokens.index(tokenizer.eos_token_id, start) + 1])
+        length = np.isin(tokens[start:], model.generation_config.eos_token_id).argmax() + 1
+        tokens = torch.tensor(tokens[: start + length])
         logits = model(tokens[None, :-1], logits_to_keep=len(tokens) - start).logits[0].float()
         losses.append(float(torch.nn.functional.cross_entropy(logits, tokens[start:])))
         hits.append(float((logits.argmax(1) == tokens[start:]).float().mean()))
