@@ -5,7 +5,9 @@ import pytest
 from mirelay.protocol import commands, events
 from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.errors import ErrorCode
+from mirelay.protocol.reasons import Reason
 from mirelay.protocol.records import Outcome
+from mirelay.protocol.subjects import compute_subject_hash
 from tests.support.models import POOL_FUNDING
 from tests.support.networks import INITIAL_BALANCE, list_events
 
@@ -110,6 +112,26 @@ async def test_successor_of_an_overturned_turn_submits_on_its_inverse(start_netw
     await network.validator.report_gate(next_turn.turn_id)
     next_turn = await network.wait_for_turn(next_turn.turn_id, lambda item: item.version)
     assert (next_turn.parent_version, next_turn.parent_hash) == (2, inverse.weights_hash)
+    await network.check_weights(0)
+
+
+async def test_overturned_turn_voids_its_successor_if_the_inverse_fails(start_network):
+    network = await start_network(window_ms=UNREACHED_WINDOW_MS)
+    cheater, successor = await network.add_contributor(), await network.add_contributor()
+    turn = await network.accept_turn(cheater)
+    next_turn = await successor.start_turn()
+    await network.validator.report_audit(turn.turn_id)
+    challenger = await network.add_contributor()
+    await challenger.send_request(commands.OpenChallenge(turn.turn_id, BOND))
+    await network.validator.report_challenge(1, is_upheld=True)
+    await check_settlement(network, cheater, turn.turn_id, Outcome.OVERTURNED, forfeited=DEPOSIT)
+    subject = turn.turn_id, compute_subject_hash(turn), 1, turn.submission.weights_hash
+    await network.validator.send_request(commands.ReportUndo(*subject, Reason("inverse_failed")))
+    await check_settlement(network, successor, next_turn.turn_id, Outcome.VOIDED)
+
+    await network.operator.change_parameters({"window_ms": 1000}, "")
+    next_turn = await network.pay_turn(successor)
+    assert (next_turn.parent_version, next_turn.parent_hash) == (2, turn.parent_hash)
     await network.check_weights(0)
 
 
