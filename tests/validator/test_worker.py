@@ -1,7 +1,8 @@
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import CancelledError, ThreadPoolExecutor
 from unittest.mock import Mock
 
 import numpy as np
+import pytest
 
 from mirelay.tasks.backend import REFERENCE_BACKEND, Backend
 from mirelay.tasks.registry import load_task
@@ -55,3 +56,16 @@ async def test_samples_depend_on_the_secret_examples_and_the_subject(tmp_path, m
             await worker.load_secret(task.load_dataset(path).compute_fingerprint())
         draws.append(worker.create_generator(subject).random())
     assert (draws[0], len(set(draws))) == (draws[1], 3)
+
+
+async def test_worker_counts_before_its_first_load_and_stops_at_a_batch(tmp_path, monkeypatch):
+    task = load_task("synthetic-images", TINY_TASK_OPTIONS)
+    monkeypatch.setattr("mirelay.validator.worker.load_pinned_task", lambda *_: task)
+    path = write_dataset(tmp_path / "secret.json", 0, 1024)
+    with ThreadPoolExecutor(1) as executor:
+        worker = Worker(Mock(secret_data=path, thread_count=0), None, executor)
+        assert worker.forward_count == 0
+        await worker.load_secret(task.load_dataset(path).compute_fingerprint())
+    worker.is_stopped = True
+    with pytest.raises(CancelledError):
+        worker.check_evaluation(worker.runner.create_initial_weights(0))

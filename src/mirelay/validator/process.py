@@ -108,7 +108,11 @@ async def run_validator(config: ValidatorConfig, observer: Observer | None = Non
                 Worker(config, task, steering_executor, gate_worker),
                 Worker(config, task, gradient_executor, gate_worker),
             )
-            await _Validator(config, key, client, genesis, workers).serve_network()
+            try:
+                await _Validator(config, key, client, genesis, workers).serve_network()
+            finally:
+                for worker in workers:
+                    worker.is_stopped = True
 
 
 class _Validator:
@@ -284,7 +288,7 @@ class _Validator:
                         self._health.watch_progress(f"Job {job.job_id}"),
                     )
                     self._disk_error_workers.discard(worker)
-                    usage.record_job(sum(item.runner.forward_count for item in self._workers))
+                    usage.record_job(sum(item.forward_count for item in self._workers))
                     if isinstance(runner, GateRunner):
                         await runner.prepare_next_gate()
 

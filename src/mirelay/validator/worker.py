@@ -3,7 +3,7 @@
 import asyncio
 import threading
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import CancelledError, ThreadPoolExecutor
 from contextlib import contextmanager
 from typing import ParamSpec
 
@@ -106,6 +106,11 @@ class Worker:
         self._executor = executor
         self.may_run = threading.Event()
         self.may_run.set()
+        self.is_stopped = False  # Ends a running call at its next batch.
+
+    @property
+    def forward_count(self) -> int:
+        return 0 if self.secret_data_hash is None else self.runner.forward_count
 
     async def run_function(
         self, function: Callable[_P, T], *arguments: _P.args, **keywords: _P.kwargs
@@ -120,6 +125,11 @@ class Worker:
 
     def _record_step(self) -> None:
         self.step_count += 1
+
+    def _start_batch(self) -> None:
+        if self.is_stopped:
+            raise CancelledError
+        self._record_step()
 
     def check_evaluation(self, weights: Weights) -> None:
         """Raise the task's error if it cannot evaluate `weights` on the secret examples."""
@@ -177,7 +187,7 @@ class Worker:
                 vars(task)["prefix_cache"] = vars(self._first_worker.runner.task)["prefix_cache"]
         self._sampling_key = _derive_sampling_key(self.secret_data)
         if is_first:
-            self.runner = PausableRunner(task, self.may_run, self._record_step)
+            self.runner = PausableRunner(task, self.may_run, self._start_batch)
         self._reset_checker()
         self.secret_data_hash = secret_data_hash
 
