@@ -99,6 +99,7 @@ async def test_successor_of_an_overturned_turn_submits_on_its_inverse(start_netw
     network = await start_network(window_ms=UNREACHED_WINDOW_MS)
     cheater, successor = await network.add_contributor(), await network.add_contributor()
     turn = await network.accept_turn(cheater)
+    await network.operator.change_parameters({"window_ms": 1000}, "")
     next_turn = await successor.start_turn()
     await network.validator.report_audit(turn.turn_id)
     challenger = await network.add_contributor()
@@ -112,6 +113,8 @@ async def test_successor_of_an_overturned_turn_submits_on_its_inverse(start_netw
     await network.validator.report_gate(next_turn.turn_id)
     next_turn = await network.wait_for_turn(next_turn.turn_id, lambda item: item.version)
     assert (next_turn.parent_version, next_turn.parent_hash) == (2, inverse.weights_hash)
+    await network.validator.report_audit(next_turn.turn_id)
+    assert (await network.wait_for_settlement(next_turn.turn_id)).reward > 0
     await network.check_weights(0)
 
 
