@@ -293,6 +293,7 @@ class VersionRebuilder:
         if state.archive is None:
             raise mirrors.MirrorMissError(f"This replica knows no archive that has {key}.")
         max_bytes = max(parameters.max_upload_bytes for parameters in state.parameter_history)
+        max_bytes += state.genesis.weights.size_bytes  # An inverse has more bits than a turn.
         path = self._create_download_path()
 
         async def download_blob(base_url: str) -> None:
