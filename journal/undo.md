@@ -39,6 +39,9 @@ discarded 10 and 9 versions. They also discarded three inverses, which the ledge
 
 **What failed.** The first benchmark had no gate and no cap, to save time. With `natural`, that chain diverged within 32 versions of the backdoor, and the check chose the parent.
 
+F1293: replicas cut each archived segment at `max_upload_bytes`, which an inverse can exceed. So they could not rebuild the archived versions after one.
+Only the promise check found it, because the simulator's blobs have no content.
+
 ## Rules
 
 These follow by reasoning.
