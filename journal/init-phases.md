@@ -21,7 +21,15 @@ Whatever can refuse the operator's input comes before version 0. Only a rate tha
 
 ## Time
 
-On about one busy core, the three networks below took 177 s for photos, 982 s for chat and 1,034 s for speech.
+Seconds on 8 hyperthreads with the default layers and image size, in one run each, while tests used the other cores. The aim was 300.
+
+| | Import and load | Checks and timing | Version 0 | Metric, rate and limits | Whole command |
+|---|---|---|---|---|---|
+| DINOv2-Small | 12 | 53 | 36 | 36 | 144 |
+| SmolLM2-135M-Instruct, about 40 tokens | 24 | 57 | 156 | 59 | 303 |
+| Whisper-Tiny | 29 | 76 | 112 | 55 | 285 |
+
+Longer conversations take longer. On about one busy core, the three networks below took 177 s for photos, 982 s for chat and 1,034 s for speech.
 
 ## The three networks
 
@@ -33,7 +41,7 @@ final one. The wheel's dependencies came from the development environment. No se
 - **The validator was the bottleneck.** It evaluates in float32. For chat, a gate took 3 CPU seconds, an audit 21, a secret gradient about 115, and a steering job with a
   metric 339. The audit backlog stopped the chain for five minutes, so I raised `max_audit_backlog`, and shortened `window_ms` to a minute, for chat and speech. No timeout was changed.
 
-- Photos and speech had 30 of 30 turns accepted, and chat 30 of 32. The median rewards were 10, 14 and 18 credits of 100. The photo contributor's memory is from a 31st turn.
+- Photos and speech had 30 of 30 turns accepted, and chat 30 of 32. The median rewards were 9, 14 and 18 credits of 100. The photo contributor's memory is from a 31st turn.
 - **Speech missed its aim (F1191, open).** Two epochs left version 0 at 24% word errors, where four epochs of Muon with a decaying rate reach 2.3%, and 30 turns did not close that gap. I had assumed
   that the chain would soon make up for a short version 0. Steering quadrupled the rate, so the initial one was too low as well. Nothing was changed afterward, because that
   would tune on the reported data. Next, try steering the rate while version 0 trains, on other data.
