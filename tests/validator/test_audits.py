@@ -101,6 +101,15 @@ async def test_versions_after_lost_ones_are_still_compared(chain, monkeypatch):
     assert await chain.score_delta(auditor, chain.draw_delta()) > 0
 
 
+async def test_lost_archive_costs_no_timeout_for_each_restore(chain, caplog):
+    for _ in range(5):
+        chain.append_versions(3)
+        chain.revert_version(chain.state.head.version)
+    chain.lost_versions, chain.archived_count = range(1, 21), 21
+    await chain.start_auditor()
+    assert caplog.text.count("Skipping the archived version") == 1
+
+
 async def test_audits_continue_if_only_a_restore_remains(chain):
     chain.append_versions(32)
     chain.revert_version(20)

@@ -115,8 +115,10 @@ class Auditor:
         await asyncio.to_thread(add_delta)
 
     async def _find_weights(self, record: Version) -> Weights | None:
-        """Return None if the archive has lost them. A restore has a snapshot of its own."""
-        if record.restored_version is not None or not self._lost_versions.propagate_loss(record):
+        """Return None if the archive has lost them. Replicas keep an unarchived restore's."""
+        lost_versions, is_restore = self._lost_versions, record.restored_version is not None
+        is_kept = is_restore and not await lost_versions.is_archived(record.version)
+        if is_kept or not lost_versions.propagate_loss(record):
             try:
                 return (await self._reader.get_weights(record.version, record.weights_hash)).weights
             except NetworkUnavailableError:
