@@ -1,3 +1,80 @@
-# The relay against pooled training
+# The relay against pooled training, and attacks on its gate
 
-Interim results are in [docs/real-data.md](../docs/real-data.md) and [docs/strategies.md](../docs/strategies.md).
+Earlier comparisons used private copies of the recipe and the gate, on reduced models. `benchmarks/offline_chain` instead runs the product's `init`, session,
+codec, steering, gate, score and reward on the built-in tasks. Its strategies were written apart from the gate, against its source.
+
+**Result: no strategy raised the loss on photos, but the relay is 3 to 5 points below pooled training there, and a relabelled class is not protected.**
+[docs/real-data.md](../docs/real-data.md) and [docs/strategies.md](../docs/strategies.md) have the final tables, from the source of 26a62ef1.
+
+## Method, and where it flatters
+
+- Each dataset has one split. A seed changes version 0, the order of the turns and every sample. The cheaters own a tenth of the collections, which pooled training does not get.
+- The cheaters rotate through `flipped-class` (photos only), `flipped-labels`, `small-sign-flip`, `filtered-noise`, `obfuscated-averaging` and `sign-flip` (not photos).
+- A steering record takes effect four versions late. The secret gradient is never late offline, but it was on real processes, which refused more honest turns.
+- Version 0 and its limits were computed before the last changes to the gate, so the first eight versions have a stricter limit on confidence.
+- The trained blocks are fixed at the top quarter. `init` would select them from the machine's speed.
+- Whisper's window is cut from 30 s to 2 s, by truncating its position embeddings. Chat examples are one exchange of at most 14 and 16 words.
+- Tuning used CIFAR-100, MultiWOZ 2.2 (Budzianowski et al.; Zang et al.) and AudioMNIST (Becker et al.) with added noise.
+
+## Baselines
+
+Muon with a linear warm-up and decay, unless stated. Scores here are the product's, in bfloat16. The best run on each test set counts, which favours the baseline.
+**Pooled training had far fewer trials than the relay**, and its last one on CIFAR-100 gained 2 points, so the true gaps may be larger.
+
+| Dataset | Pooled: rate, batch, epochs | Operator alone |
+|---|---|---|
+| CIFAR-100 | 0.001, 128, 2: 75.0. 0.0005, 64, 2: 75.35. **The same from a halved head, seed 2: 77.6.** Whitened Muon at 2.5 from it: 75.9 | 0.0005, 64, 3: 54.45; **halved head: 59.0** |
+| CIFAR-10 | 0.001, 128, 2: 86.35. **0.0005, 64, 2: 87.45**; halved head: 86.95. 0.0003, 64, 3: 86.85 | 0.0005, 64, 3: 72.25. 0.0002, 32, 2: 73.5; **halved head: 74.0** |
+| Chat, loss | 0.003, 32, 1: 1.892. **0.006, 64, 2: 1.897, accuracy 58.2** | 0.002, 32, 1: 2.368. **0.005, 32, 2: 2.378, accuracy 52.3** |
+| Speech, word error rate | 0.002, 32, 3: 2.34. **0.001, 32, 3: 1.56** | 0.002, 32, 4: 5.66. **0.001, 32, 8: 4.20** |
+
+## Chains
+
+| Product's score; loss | Seed 1 | Seed 2 | Seed 3 | At 209b70a9 |
+|---|---|---|---|---|
+| CIFAR-100 | 72.9; 0.946 | 73.8; 0.940 | 73.65; 0.936 | Seeds 1 and 2: 74.05, 73.25 |
+| CIFAR-10 | 82.75; 0.494 | @C10J | 82.7; 0.488 | Seed 2: 81.95 |
+| Chat | @CHATJ | |
+| Speech | 2.83; 0.024 | 2.73; 0.022 | 4.00; 0.038 | Seed 2: 2.54 |
+
+- Plain transformers in float32 gave the same word error rate as the product. On photos it scored 0.1 to 2 points higher (F1273). The JPEG thumbnails or bfloat16 may cause that; it was not isolated.
+- At 209b70a9, the gate refused 6 of 16 nearly single-class CIFAR-100 turns, five for low confidence (F1231). Now it refuses 1 of 24.
+- Steering raised the rate from 1 to nearly 5 on CIFAR-10, and to the ledger's limit of 8 times on speech. Whether that explains their gaps was not tested, because nothing may be tuned on them.
+- On real processes at 209b70a9, audits waited minutes behind a steering job and stopped the chain (F1270). With that fixed and bfloat16 allowed, 73 photo turns took 582 s instead of 1,455 s for 71, on less busy cores.
+- The real chat run was stopped at 22 versions. Pooled training on as many collections reached 54.8 and a loss of 2.058, against its 54.4 and 2.139.
+
+## Attacks on the tuning seed
+
+Pooled tokens, seed 0, the optimizer `natural`, and earlier thresholds. Cells are accepted turns, and the loss against honest turns alone.
+
+| 24 among 216 honest turns | | 12 among 108, with four times the hidden harm | |
+|---|---|---|---|
+| `small-sign-flip` | 0; -0.5% | `sharpest-direction` | 11; -0.4% |
+| `sampled-labels` | 3; -0.8% | `overconfidence` | 12; -2.7% |
+| `averaging-with-rollback` | 0; -0.2% | `underconfidence` | 0; -1.0% |
+| `training-with-rollback` | 21; -1.2% | `training-with-rollback` | 8; -2.6% |
+| `disguised-labels` | 23; -2.9% | `disguised-labels` | 10; +0.3% |
+| `lowered-rate` | 24; -3.6% | `raised-rate` | 2; -0.5% |
+| `flipped-class` | 22; -1.4%; recall 72 to 55 | `flipped-class` | 11; -2.4%; recall 81 to 14 |
+
+## Custom tasks against f206eecc
+
+Forty honest offline turns of at most 48 steps, at 29f0c490. Cells are seeds 1 and 2. **Five of ten losses are higher by 0.6 to 2.1%**, and the two tasks near a plateau now pay almost nothing (F1275).
+
+| Task | Loss before | Loss now | Refused before; now | Mean credits before; now |
+|---|---|---|---|---|
+| `colorizer` | 0.428, 0.434 | 0.425, 0.433 | 4; 4 | 6; 2 |
+| `many-classes` | 1.056, 1.295 | 1.050, 1.323 | 0; 0 | 23; 18 |
+| `mlp` | 0.473, 0.437 | 0.478, 0.439 | 2; 1 | 19; 1 |
+| `recurrent` | 1.402, 1.356 | 1.397, 1.375 | 2; 0 | 25; 18 |
+| `resnet` | 1.386, 1.348 | 1.404, 1.330 | 4; 0 | 16; 17 |
+
+## What failed, and wrong guesses
+
+- **"Damage inside an honest turn adds up."** The carrier's new examples outweighed it. `lowered-rate`, which adds the recent trend, was the best chain of its series: try momentum across turns.
+- **The cheap task kept `natural` after the default had changed.** A test for relabelling was tuned on it, and saw nothing under whitened Muon.
+- **Spoken English digits at 0 to 10 dB** were solved by the operator alone (0.6% word error rate). At -15 to -8 dB, it had 50.0 and pooled training 44.5.
+- **"A chat chain takes 20 CPU minutes."** It takes about 50 with version 0, and five threads only doubled its speed.
+- On busy cores, reading 7,000 short recordings took over six minutes, mostly waiting in the resampler (F1272).
+
+Not run: single strategies on chat or on the full CIFAR-100 task, any chain beyond 240 turns, and whisper-tiny with its whole window.
