@@ -3,14 +3,14 @@
 Earlier comparisons used private copies of the recipe and the gate, on reduced models. `benchmarks/offline_chain` instead runs the product's `init`, session,
 codec, steering, gate, score and reward on the built-in tasks. Its strategies were written apart from the gate, against its source.
 
-**Result: no strategy raised the loss on photos, but the relay is 3 to 5 points below pooled training there, and a relabelled class is not protected.**
+**Result: no single strategy raised the loss by over 0.6%, but the relay is 4 to 5 points below pooled training on photos, and a rare class can be relabelled.**
 [docs/real-data.md](../docs/real-data.md) and [docs/strategies.md](../docs/strategies.md) have the final tables, from the source of 26a62ef1.
 
 ## Method, and where it flatters
 
 - Each dataset has one split. A seed changes version 0, the order of the turns and every sample. The cheaters own a tenth of the collections, which pooled training does not get.
 - The cheaters rotate through `flipped-class` (photos only), `flipped-labels`, `small-sign-flip`, `filtered-noise`, `obfuscated-averaging` and `sign-flip` (not photos).
-- A steering record takes effect four versions late. The secret gradient is never late offline, but it was on real processes, which refused more honest turns.
+- A steering record takes effect four versions late. The secret gradient is never late offline, but it was on real processes, which refused more honest turns at 209b70a9.
 - Version 0 and its limits were computed before the last changes to the gate, so the first eight versions have a stricter limit on confidence.
 - The trained blocks are fixed at the top quarter. `init` would select them from the machine's speed.
 - Whisper's window is cut from 30 s to 2 s, by truncating its position embeddings. Chat examples are one exchange of at most 14 and 16 words.
@@ -33,15 +33,20 @@ Muon with a linear warm-up and decay, unless stated. Scores here are the product
 | Product's score; loss | Seed 1 | Seed 2 | Seed 3 | At 209b70a9 |
 |---|---|---|---|---|
 | CIFAR-100 | 72.9; 0.946 | 73.8; 0.940 | 73.65; 0.936 | Seeds 1 and 2: 74.05, 73.25 |
-| CIFAR-10 | 82.75; 0.494 | @C10J | 82.7; 0.488 | Seed 2: 81.95 |
-| Chat | @CHATJ | |
+| CIFAR-10 | 82.75; 0.494 | 82.5; 0.490 | 82.7; 0.488 | Seed 2: 81.95 |
+| Chat | 56.5; 2.009 | 56.6; 2.008 | 56.0; 2.009 | |
 | Speech | 2.83; 0.024 | 2.73; 0.022 | 4.00; 0.038 | Seed 2: 2.54 |
 
 - Plain transformers in float32 gave the same word error rate as the product. On photos it scored 0.1 to 2 points higher (F1273). The JPEG thumbnails or bfloat16 may cause that; it was not isolated.
 - At 209b70a9, the gate refused 6 of 16 nearly single-class CIFAR-100 turns, five for low confidence (F1231). Now it refuses 1 of 24.
 - Steering raised the rate from 1 to nearly 5 on CIFAR-10, and to the ledger's limit of 8 times on speech. Whether that explains their gaps was not tested, because nothing may be tuned on them.
 - On real processes at 209b70a9, audits waited minutes behind a steering job and stopped the chain (F1270). With that fixed and bfloat16 allowed, 73 photo turns took 582 s instead of 1,455 s for 71, on less busy cores.
-- The real chat run was stopped at 22 versions. Pooled training on as many collections reached 54.8 and a loss of 2.058, against its 54.4 and 2.139.
+- The real speech run used every collection, but was stopped before its final check of the ledger.
+- A real chat run at 26a62ef1 was stopped after 11 honest turns, all accepted. That at 209b70a9 was stopped at 22 versions. Pooled training on as many collections reached 54.8 and a loss of 2.058, against its 54.4 and 2.139.
+
+Honest turns alone reached 82.5 and 0.498 on CIFAR-10 with seed 1, and 4.10 and 0.0375 on speech with seed 3, so the cheaters do not explain the gaps.
+With them, those losses changed by -0.8% and +2.0%. At 209b70a9, pooled tokens with seed 1 had a recall of 65 alone, 41 under `flipped-class` and 51 under
+`diluted-flipped-class`; `small-sign-flip`, `disguised-labels` and `reused-data` changed the loss by 0%, -0.7% and -1.0%.
 
 ## Attacks on the tuning seed
 
