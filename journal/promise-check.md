@@ -362,6 +362,21 @@ so that run did not exercise the test for harm.
 | An unreported rollback (F852) | The same fault, with exact totals. The operator now supplies the paid files. Without them the row is exported again, and only its `payment_id` stops the payment. |
 | A false confirmation (F480) | Deleted with its option. The same assumption about paid files replaces it. |
 
+## With steering and undos
+
+The first run, on seed 0 and seven cores, failed and was stopped. It found two bugs that the other tests had missed:
+
+- **F1293.** Replicas could not rebuild the archived versions after an [inverse](undo.md), because they truncated its download.
+- **F1294.** An erased validator replays all deltas before it audits. While the archive was offline, each archived restore cost it a timeout of
+  about 34 s, so the chain stalled for over five minutes. An archived restore of a lost version now counts as lost.
+
+The second run, on the same seed, was of commit 2abaaa03 with a first form of the fix of F1294. The committed form exempts unarchived restores.
+It had no violation before or after the restore, reached all required coverage, and detected every mutation. Before the restore, it recorded
+173,572 exchanges, 583 accepted turns, 35 restores, 14 inverses and 78 steering reports.
+
+The checker now requires the exact reward. It selects the recent scores itself, but calls Mirelay's formula, so it cannot find an error in that.
+Scripted members use their turn's metric and limits, and shrink a delta as the client does, except for noise and harm.
+
 ## Open
 
 - If a majority of logs is damaged within one scrub pass and all replicas restart, the longest intact
