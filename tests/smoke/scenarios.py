@@ -29,6 +29,8 @@ _LIMITS = {
     "step_count": 16,
     "min_step_seconds": 0.01,
     **dict.fromkeys(("thread_count", "validator_thread_count", "scoring_thread_count"), 1),
+    "calibration_thread_count": 1,
+    "scoring_interval": 3,
     "registered_count": 30,
     "online_count": 8,
     "download_count": 2,
@@ -102,8 +104,12 @@ def _shrink_split_scenario(table, path, overrides):
         (sequence_models.save_chat_model if task_name == "chat" else _save_speech_model)(directory)
     table["task"]["options"] = {"language": "en"} if task_name == "speech" else {}
     table["dataset"]["initial_training_seconds"] = 0  # A tiny model would have nothing to learn.
+    if table["dataset"].get("is_split"):
+        data_path = datasets.write_split_dataset(task_name, path.with_name("data"))
+    else:
+        data_path = datasets.write_photo_dataset()
+        table["dataset"] |= _DATASET_OVERRIDES
     path.write_text(tomli_w.dumps(merge_tables(merge_tables(table, _OVERRIDES), overrides)))
-    data_path = datasets.write_split_dataset(task_name, path.with_name("data"))
     return [path, "--data", data_path, "--checkpoint", directory]
 
 

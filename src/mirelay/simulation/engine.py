@@ -43,7 +43,11 @@ from mirelay.simulation.observers.event_printer import EventPrinter
 from mirelay.simulation.observers.outages import monitor_replica
 from mirelay.simulation.observers.replicas import observe_replica
 from mirelay.simulation.observers.scoring import VersionScorer
-from mirelay.simulation.performance.resources import ResourceMonitor, count_available_cores
+from mirelay.simulation.performance.resources import (
+    ResourceMonitor,
+    count_available_cores,
+    monitor_storage,
+)
 from mirelay.simulation.preparation import (
     PreparedNetwork,
     import_scenario_model,
@@ -87,8 +91,9 @@ async def run_scenario(
         )
         description.save(directory)
         with RecordedCluster(scenario, directory) as cluster:
-            # Without faults, processes run without a launcher and connect without proxies.
-            testbed = Testbed(cluster, history) if scenario.faults.is_enabled else None
+            # Otherwise processes run without a launcher and connect without proxies.
+            needs_proxies = scenario.faults.is_enabled or scenario.site_round_trips_ms
+            testbed = Testbed(cluster, history) if needs_proxies else None
             async with testbed or contextlib.nullcontext():
                 await _Run(description, network, cluster, testbed, history, printer).execute()
         cache = BaselineCache(scenario, network.baseline_inputs, baseline_directory or directory)
@@ -124,7 +129,7 @@ class _Run:
         self._printer = printer
         self._operator = Operator.load(network.layout.directory)
         self._accounts = Accounts(scenario, network, cluster.directory, history)
-        self._population = Population(cluster, description.parameter_count, testbed)
+        self._population = Population(cluster, description.parameter_count, history, testbed)
         self._progress = RunProgress(self._accounts.behaviors)
         self._injector: FaultInjector | None = None
         if testbed is not None:
@@ -158,7 +163,7 @@ class _Run:
         scenario, network, printer = self._scenario, self._network, self._printer
         plans = [plan for plan in self._accounts.plans if not scenario.find_machine(plan.share)]
         test_set = await asyncio.to_thread(load_test_set, scenario, network.baseline_inputs)
-        is_live = printer.shows_losses or not plans
+        is_live = printer.shows_losses or (not plans and scenario.scoring_interval == 1)
         thread_count = 1 if printer.shows_losses else count_available_cores()
         directory = self._directory / "scorer"
         scorer = VersionScorer(client, directory, test_set, thread_count, self._history)
@@ -168,8 +173,9 @@ class _Run:
             self._cluster.kill_clients()  # No client may see an entry that follows the export.
         printer.print_line("Every turn is settled.")
         if not is_live:
-            printer.print_line("Scoring each version on the test set.")
-            for version in range(self._progress.head_version + 1):
+            printer.print_line("Scoring versions on the test set.")
+            head_version = self._progress.head_version
+            for version in (*range(0, head_version, scenario.scoring_interval), head_version):
                 await scorer.score_version(version)
 
     async def _relay_model(self, client: NetworkClient, scorer: VersionScorer | None) -> None:
@@ -240,6 +246,7 @@ class _Run:
     def _create_background_work(self) -> Iterator[Coroutine[Any, Any, None]]:
         testbed = self._testbed
         yield ResourceMonitor(HARNESS_NAME, self._cluster.named_processes, self._history).run()
+        yield monitor_storage(self._cluster, self._history)
         yield testbed.supervise_nodes() if testbed else self._monitor_replicas()
         if self._scenario.load.is_enabled:
             yield run_load_process(

@@ -148,6 +148,21 @@ class TurnSent(Record, frozen=True, tag="turn_sent"):
     uploaded_s: float
 
 
+class DownloadCounted(Record, frozen=True, tag="download_counted"):
+    """The TLS bytes that an account with a shaped link received in the whole run."""
+
+    account_id: str
+    byte_count: int
+
+
+class StorageMeasured(Record, frozen=True, tag="storage_measured"):
+    """The size of a replica's data directory."""
+
+    replica_id: int
+    time_s: float
+    byte_count: int
+
+
 class ReadsTimed(Record, frozen=True, tag="reads_timed"):
     """The reads that one process completed since its previous record."""
 
@@ -237,6 +252,8 @@ _DECODER = msgspec.json.Decoder(
     | TurnTrained
     | UploadStarted
     | TurnSent
+    | DownloadCounted
+    | StorageMeasured
     | ReadsTimed
     | PollsCounted
     | SurgeEnded

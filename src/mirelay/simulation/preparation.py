@@ -7,6 +7,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
+import torch
 from msgspec.structs import replace
 
 from mirelay.operator.administration import Operator
@@ -26,6 +27,7 @@ from mirelay.simulation.baselines.runs import (
     check_reference_data,
     load_scenario_task,
 )
+from mirelay.simulation.data.class_directories import split_class_directories
 from mirelay.simulation.data.files import (
     ContributorData,
     SplitLinker,
@@ -36,6 +38,7 @@ from mirelay.simulation.data.synthetic import SyntheticWriter
 from mirelay.simulation.description import NETWORK_DIRECTORY_NAME
 from mirelay.simulation.saved_model import load_initial_model, save_initial_model
 from mirelay.simulation.scenario import (
+    CLASS_TASK_NAME,
     FORGED_EVIDENCE,
     PROTOCOL_BEHAVIORS,
     SELF_CHALLENGE,
@@ -123,6 +126,11 @@ async def prepare_network(
 def import_scenario_model(scenario: Scenario, directory: Path) -> Scenario:
     """Convert a timm or transformers model into `directory`, as `network init` does."""
     task, dataset = scenario.task, scenario.dataset
+    is_pretrained = task.pretrained_model or (task.checkpoint and Path(task.checkpoint).is_dir())
+    if dataset and not dataset.is_split and is_pretrained and task.name == CLASS_TASK_NAME:
+        split_class_directories(dataset, scenario.seed, split_directory := directory / "split")
+        dataset = replace(dataset, is_split=True, path=str(split_directory))
+        scenario = replace(scenario, dataset=dataset)
     if dataset is None or not dataset.is_split:
         return scenario
     original = NetworkSpecification(
@@ -194,7 +202,12 @@ def prepare_inputs(
     if model_directory is not None and is_saved:
         model = load_initial_model(specification, model_directory)
     else:
-        model = create_initial_model(specification, PhaseRunner(on_progress))
+        thread_count = torch.get_num_threads()
+        torch.set_num_threads(scenario.calibration_thread_count or thread_count)
+        try:
+            model = create_initial_model(specification, PhaseRunner(on_progress))
+        finally:
+            torch.set_num_threads(thread_count)
         if model_directory is not None:
             save_initial_model(model, model_directory)
     if model_directory is not None and scenario.dataset is not None:

@@ -1,6 +1,5 @@
 """The measurements of a finished run."""
 
-import itertools
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
@@ -57,7 +56,12 @@ from mirelay.simulation.performance.summary import (
     PerformanceSummary,
     summarize_performance,
 )
-from mirelay.simulation.progress import RunProgress, TurnProgress, replay_progress
+from mirelay.simulation.performance.throughput import (
+    ThroughputSummary,
+    list_version_times,
+    summarize_throughput,
+)
+from mirelay.simulation.progress import RunProgress, replay_progress
 from mirelay.simulation.scenario import (
     CHALLENGER_BEHAVIORS,
     HONEST,
@@ -139,6 +143,7 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     process_failures: list[str]
     faults: FaultSummary | None
     performance: PerformanceSummary
+    throughput: ThroughputSummary
     resources: ResourceSummary
     behaviors: dict[str, BehaviorSummary]
     books: Books
@@ -185,11 +190,9 @@ def create_report(
     kept_cpu_s = scenario.thread_count * sum(record.cpu_duration_s for record in surviving)
     validator_cpu_s = compute_cpu_duration_s(history, Role.VALIDATOR, start_s)
     gate_delays_s = _list_delays((turn.submitted_s, turn.decided_s) for turn in turns)
-    curve, final_score = _create_loss_curve(turns, scores), scores[progress.head_version]
-    version_gaps = [
-        (point.elapsed_s - previous.elapsed_s) / description.interval_s
-        for previous, point in itertools.pairwise(curve)
-    ]
+    times_s = list_version_times(progress)
+    curve, final_score = _create_loss_curve(times_s, scores), scores[progress.head_version]
+    version_gaps = (np.diff(list(times_s.values())) / description.interval_s).tolist()
     reference = summarize_baseline(history.select_records(ReferenceTurn), curve[0])
     pooled = summarize_baseline(history.select_records(PooledInterval), curve[0])
     targets = compare_progress(reference.loss_curve, curve) if reference else []
@@ -260,6 +263,7 @@ def create_report(
         process_failures=list(process_failures),
         faults=summarize_faults(history, progress),
         performance=performance,
+        throughput=summarize_throughput(progress, history, elapsed_s),
         resources=resources,
         behaviors=behaviors,
         books=books,
@@ -306,15 +310,12 @@ def _summarize_behaviors(progress: RunProgress) -> dict[str, BehaviorSummary]:
 
 
 def _create_loss_curve(
-    turns: Sequence[TurnProgress], scores: Mapping[int, VersionScored]
+    times_s: Mapping[int, float], scores: Mapping[int, VersionScored]
 ) -> list[LossPoint]:
-    start_s = turns[0].assigned_s
-    times_s = {0: start_s} | {
-        turn.acceptance.version: turn.decided_s or start_s for turn in turns if turn.acceptance
-    }
     return [
-        LossPoint(number, at_s - start_s, scores[number].test_loss, scores[number].metrics)
-        for number, at_s in sorted(times_s.items())
+        LossPoint(number, at_s - times_s[0], scores[number].test_loss, scores[number].metrics)
+        for number, at_s in times_s.items()
+        if number in scores
     ]
 
 

@@ -75,6 +75,8 @@ SCRIPTED_SHARE = "scripted"
 REFERENCE_SHARE = "reference"
 LIGHT_SHARE = "light"  # The machines that list it divide the light clients evenly.
 
+CLASS_TASK_NAME = "photo-classes"
+
 _DEFAULT_CHEATER_MIX = (
     "noise",
     "flipped-labels",
@@ -163,8 +165,10 @@ class Scenario(Message, frozen=True, kw_only=True):
     step_count: Positive | None = None  # Default: as many as fit in `turn_seconds`.
     # Stretches honest steps, so that a tiny task fills its turns and needs few cores.
     min_step_seconds: Annotated[float, Meta(ge=0, le=86_400)] = 0.0
-    thread_count: ThreadCount = 1  # Of a contributor, the calibration and the ideal relay.
+    thread_count: ThreadCount = 1  # Of a contributor and the ideal relay.
     validator_thread_count: ThreadCount = 1
+    calibration_thread_count: ThreadCount | None = None  # Default: `thread_count`.
+    scoring_interval: Positive = 1  # In versions. The last version is always scored.
     precision: Literal["auto", "float32"] = "auto"  # Of the contributors and the calibration.
     time_limit_seconds: _Seconds | None = None  # Ends the run before `turn_count` is reached.
     stall_timeout_seconds: _Seconds | None = None
@@ -182,6 +186,8 @@ class Scenario(Message, frozen=True, kw_only=True):
     parameters: dict[str, int | bool | str] = msgspec.field(default_factory=dict)
     load: LoadSettings = msgspec.field(default_factory=LoadSettings)
     links: LinkSettings | None = None  # Default: loopback, without a proxy.
+    # Between sites 0 and 1, 0 and 2, and 1 and 2. A process's site is its index modulo 3.
+    site_round_trips_ms: tuple[Natural, Natural, Natural] | None = None
     cpu_spread: Spread = 0.0
     light_clients: LightClientSettings | None = None
     faults: FaultSettings = msgspec.field(default_factory=FaultSettings)
@@ -198,6 +204,8 @@ class Scenario(Message, frozen=True, kw_only=True):
             )
         if self.remote_replicas and self.faults.is_enabled:
             raise ValueError("faults apply only to local processes, but remote_replicas is set")
+        if self.remote_replicas and self.site_round_trips_ms:
+            raise ValueError("site_round_trips_ms and remote_replicas are mutually exclusive")
         if SLOW_LINK in self.population.list_behaviors() and self.links is None:
             raise ValueError(f"the behavior {SLOW_LINK!r} needs a [links] table")
         node_counts = {
@@ -224,8 +232,13 @@ class Scenario(Message, frozen=True, kw_only=True):
         return next((name for name, shares in self.machines.items() if share in shares), None)
 
     def _check_dataset(self) -> None:
-        if self.task.pretrained_model and not (self.dataset and self.dataset.is_split):
-            raise ValueError("task.pretrained_model needs dataset.is_split = true")
+        if self.task.pretrained_model and not (
+            self.dataset and (self.dataset.is_split or self.task.name == CLASS_TASK_NAME)
+        ):
+            raise ValueError(
+                "task.pretrained_model needs dataset.is_split = true, or a [dataset] table and "
+                f"task.name = {CLASS_TASK_NAME!r}"
+            )
         if self.dataset is None:
             if self.pooled is not None:
                 raise ValueError("[pooled] needs a [dataset] table")

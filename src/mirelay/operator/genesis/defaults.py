@@ -31,7 +31,7 @@ def complete_specification(
         and "class_names" not in options
         and specification.training_data.is_dir()
     ):
-        options = options | {"class_names": _list_class_names(specification.training_data)}
+        options = options | {"class_names": list_class_names(specification.training_data)}
     return replace(specification, task=task, task_options=options)
 
 
@@ -51,7 +51,7 @@ def _detect_task(source: ModelSource) -> str:
     )
 
 
-def _list_class_names(directory: Path) -> list[str]:
+def list_class_names(directory: Path) -> list[str]:
     names = [
         path.name
         for path in directory.iterdir()

@@ -12,6 +12,7 @@ from mirelay.simulation.actors.pool import group_honest_plans
 from mirelay.simulation.cluster.recorded import RecordedCluster
 from mirelay.simulation.faults.settings import NodeRole
 from mirelay.simulation.faults.testbed import Testbed
+from mirelay.simulation.history import DownloadCounted, HistoryWriter
 from mirelay.simulation.light_clients.process_limits import prepare_for_many_connections
 from mirelay.simulation.performance.hardware import draw_link
 from mirelay.simulation.performance.shaping import AccessLink
@@ -28,18 +29,24 @@ class Population:
     """
 
     def __init__(
-        self, cluster: RecordedCluster, parameter_count: int, testbed: Testbed | None = None
+        self,
+        cluster: RecordedCluster,
+        parameter_count: int,
+        history: HistoryWriter,
+        testbed: Testbed | None = None,
     ) -> None:
         self._scenario = cluster.scenario
         self._cluster = cluster
         self._parameter_count = parameter_count
         self._testbed = testbed
-        self._links: list[AccessLink] = []
+        self._history = history
+        self._links: dict[str, AccessLink] = {}  # By account id.
         self._vanishing_plans: list[AccountPlan] = []
         self._plans: dict[str, list[AccountPlan]] = {}  # By process name.
 
     async def aclose(self) -> None:
-        for link in self._links:
+        for account_id, link in self._links.items():
+            self._history.write_record(DownloadCounted(account_id, link.download_byte_count))
             await link.close()
 
     async def start_actors(self, relative_plans: Sequence[AccountPlan]) -> None:
@@ -77,7 +84,7 @@ class Population:
         profile = draw_link(self._scenario, self._parameter_count, plan.seed, is_slow=is_slow)
         links = self._scenario.links
         if profile and links and (links.applies_to_cheaters or is_slow or plan.behavior == HONEST):
-            self._links.append(link := AccessLink(profile))
+            link = self._links[plan.account_id] = AccessLink(profile)
             invite = replace(invite, urls=await link.start_proxies(invite.urls))
         state = StateDirectory(directory / plan.state_directory)
         state.initialize(invite)

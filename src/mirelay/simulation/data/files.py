@@ -29,7 +29,7 @@ class SplitWriter:
     """Writes the subsets of a real dataset."""
 
     def __init__(self, scenario: Scenario, settings: DatasetSettings, directory: Path) -> None:
-        path = _get_dataset_path(settings)
+        path = get_dataset_path(settings)
         loader = get_subset_loader(scenario.task.name, encode_canonical_json(scenario.task.options))
         source = loader.load_source(path)
         self._scenario = scenario
@@ -95,7 +95,7 @@ class SplitLinker:
 
 def find_split_entry(settings: DatasetSettings, name: str) -> Path:
     """Return the directory or file `name`, with any suffix, of a dataset that is already split."""
-    directory = _get_dataset_path(settings).absolute()
+    directory = get_dataset_path(settings).absolute()
     if len(paths := [path for path in directory.glob(f"{name}*") if path.stem == name]) != 1:
         raise ConfigError(
             f"dataset.is_split is true, but {directory} has {len(paths)} entries named {name!r}. "
@@ -104,7 +104,7 @@ def find_split_entry(settings: DatasetSettings, name: str) -> Path:
     return paths[0]
 
 
-def _get_dataset_path(settings: DatasetSettings) -> Path:
+def get_dataset_path(settings: DatasetSettings) -> Path:
     if settings.path is None:
         raise ConfigError("The scenario has a [dataset] table without a path. Pass --data PATH.")
     if not (path := Path(settings.path)).exists():

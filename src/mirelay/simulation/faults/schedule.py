@@ -5,6 +5,7 @@ from collections.abc import Collection, Iterator, Mapping
 
 from mirelay.simulation.faults.nodes import Node
 from mirelay.simulation.faults.settings import (
+    SITE_NAMES,
     Fault,
     NodeRole,
     RandomFaults,
@@ -66,6 +67,8 @@ def select_nodes(
             return nodes[:1]
         case "all_replicas" | "all_validators" | "all":
             return nodes
+        case name if name in SITE_NAMES:
+            return [node for node in nodes if SITE_NAMES[node.index % len(SITE_NAMES)] == name]
     return [node for node in nodes if node.name == fault.target]
 
 

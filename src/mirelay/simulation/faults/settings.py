@@ -59,6 +59,8 @@ STATE_LOSS_KINDS = frozenset(
     {FaultKind.OLD_DISK, FaultKind.EMPTY_DISK, FaultKind.CORRUPT_BLOB, FaultKind.CORRUPT_LOG}
 )
 
+SITE_NAMES = ("site-0", "site-1", "site-2")
+
 _ALL_ROLES = frozenset(NodeRole)
 _REPLICA_ROLE = frozenset({NodeRole.REPLICA})
 _OPERATOR_ROLES = _ALL_ROLES - {NodeRole.HONEST}
@@ -83,6 +85,7 @@ _ROLES_BY_TARGET = {
     ),
     **dict.fromkeys(("validator", "all_validators"), frozenset({NodeRole.VALIDATOR})),
     **dict.fromkeys(("holder", "successor", "contributor"), frozenset({NodeRole.HONEST})),
+    **dict.fromkeys(SITE_NAMES, _OPERATOR_ROLES),
     **dict.fromkeys(("any", "all"), _ALL_ROLES),
 }
 _NODE_NAME_PATTERN = re.compile(rf"({'|'.join(NodeRole)})-(0|[1-9][0-9]*)")

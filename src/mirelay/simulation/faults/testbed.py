@@ -25,9 +25,11 @@ from mirelay.simulation.cluster.pipes import watch_pipe
 from mirelay.simulation.cluster.recorded import RecordedCluster
 from mirelay.simulation.faults.links import Link
 from mirelay.simulation.faults.nodes import Node, Process
-from mirelay.simulation.faults.settings import NodeRole
+from mirelay.simulation.faults.settings import SITE_NAMES, NodeRole
 from mirelay.simulation.faults.triggers import TriggerDetector
 from mirelay.simulation.history import HistoryWriter, MajorityOutage, ProcessExit
+from mirelay.simulation.performance.hardware import BYTES_PER_MBIT, LinkProfile
+from mirelay.simulation.performance.shaping import AccessLink, ShapedLink
 from mirelay.simulation.recorder import get_observer_context
 
 # The source of all clients that no fault selects: cheaters, vanishing holders and the load.
@@ -35,6 +37,7 @@ SHARED_SOURCE = "clients"
 POLL_INTERVAL_S = 0.05
 _STATUS_INTERVAL_S = 0.1
 _ERROR_EXIT_CODE = 1
+_SITE_BYTES_PER_S = 1000 * BYTES_PER_MBIT
 
 
 class Testbed:
@@ -68,8 +71,10 @@ class Testbed:
                 )
                 await self._route_member(node, layout.get_config_path(role, index))
         honest_count = self._cluster.scenario.population.honest_count
-        for source in (SHARED_SOURCE, *(f"honest-{i}" for i in range(honest_count))):
-            await self._create_links(source, self.direct_invite.urls)
+        for index, source in enumerate(
+            [*(f"honest-{i}" for i in range(honest_count)), SHARED_SOURCE]
+        ):
+            await self._create_links(source, index, self.direct_invite.urls)
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:
@@ -172,20 +177,33 @@ class Testbed:
             node.status = status if node.process is process and node.is_running else None
             await asyncio.sleep(_STATUS_INTERVAL_S)
 
-    async def _create_links(self, source: str, urls: Sequence[str]) -> list[Link]:
+    async def _create_links(
+        self, source: str, source_index: int, urls: Sequence[str]
+    ) -> list[Link]:
         links = [
-            Link(source, f"replica-{index}", url, self.triggers.observe_chunk)
-            for index, url in enumerate(urls)
+            self._create_link(source, source_index, index, url) for index, url in enumerate(urls)
         ]
         for link in links:
             await link.start()
             self.links[source, link.destination] = link
         return links
 
+    def _create_link(self, source: str, source_index: int, replica_id: int, url: str) -> Link:
+        arguments = source, f"replica-{replica_id}", url, self.triggers.observe_chunk
+        round_trips_ms = self._cluster.scenario.site_round_trips_ms
+        sites = {index % len(SITE_NAMES) for index in (source_index, replica_id)}
+        if round_trips_ms is None or len(sites) == 1:
+            return Link(*arguments)
+        round_trip_s = round_trips_ms[sum(sites) - 1] / 1000
+        profile = LinkProfile(_SITE_BYTES_PER_S, _SITE_BYTES_PER_S, round_trip_s)
+        return ShapedLink(AccessLink(profile), *arguments)
+
     async def _route_member(self, node: Node, config_path: Path) -> None:
         config = tomllib.loads(await asyncio.to_thread(config_path.read_text))
         peers = config["replicas"]
-        links = await self._create_links(node.name, [peer["internal_url"] for peer in peers])
+        links = await self._create_links(
+            node.name, node.index, [peer["internal_url"] for peer in peers]
+        )
         for peer, link in zip(peers, links, strict=True):
             peer["internal_url"] = link.url
         if node.role is NodeRole.REPLICA:

@@ -30,7 +30,7 @@ from mirelay.simulation.light_clients.processes import start_light_clients
 from mirelay.simulation.machines.plan import RESULTS_DIRECTORY_NAME, MachinePlan, save_clock_offset
 from mirelay.simulation.machines.stages import HARNESS_NAME, Stage, StageBarrier
 from mirelay.simulation.observers.replicas import observe_replica
-from mirelay.simulation.performance.resources import ResourceMonitor
+from mirelay.simulation.performance.resources import ResourceMonitor, monitor_storage
 from mirelay.simulation.scenario import LIGHT_SHARE, REFERENCE_SHARE, VANISH
 from mirelay.tasks.thread_environment import create_thread_environment
 
@@ -92,7 +92,7 @@ class _Machine:
         self._cluster = cluster
         self._history = history
         self._print_line = print_line
-        self._population = Population(cluster, plan.description.parameter_count)
+        self._population = Population(cluster, plan.description.parameter_count, history)
         self._exited_names: set[str] = set()
 
     async def run(self) -> None:
@@ -115,6 +115,7 @@ class _Machine:
             await run_until_first_exit(
                 barrier.wait_for_stage(HARNESS_NAME, Stage.SETTLED),
                 monitor.run(),
+                monitor_storage(self._cluster, self._history),
                 self._record_exits(),
                 self._release_vanishing_holders(client),
             )

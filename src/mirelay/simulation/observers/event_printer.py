@@ -14,6 +14,7 @@ from mirelay.protocol.records import Outcome
 from mirelay.simulation.baselines.summary import BaselineSummary
 from mirelay.simulation.faults.summary import FaultSummary
 from mirelay.simulation.observers.scoring import VersionScorer
+from mirelay.simulation.performance.throughput import ThroughputSummary
 from mirelay.simulation.progress import RunProgress
 from mirelay.simulation.report import Report
 
@@ -102,6 +103,23 @@ def _describe_faults(faults: FaultSummary) -> dict[str, str]:
     }
 
 
+def _describe_throughput(summary: ThroughputSummary) -> dict[str, object]:
+    gap, download, parts = summary.version_gap_s, summary.download_bytes, summary.serial_path_s
+    return {
+        "Honest accounts": f"{summary.paid_account_count} paid, or "
+        f"{summary.paid_accounts_per_hour:,.0f} per hour; {summary.unpaid_account_count} in the "
+        "lineage without a reward",
+        "Version gap": gap and f"p50 {gap.p50:.1f} s, p99 {gap.p99:.1f} s, longest {gap.max:.1f} s",
+        "Serial path, mean": ", ".join(
+            f"{name} {item.mean:.2f} s" for name, item in parts.items() if item
+        ),
+        "Download per account": download
+        and f"p50 {download.p50 / 1e6:.1f} MB, largest {download.max / 1e6:.1f} MB",
+        "Replica growth": summary.replica_bytes_per_day
+        and f"{summary.replica_bytes_per_day / 1e9:.1f} GB per day",
+    }
+
+
 def _describe_baseline(summary: BaselineSummary) -> str:
     scores = {"test loss": summary.final_test_loss, **summary.final_metrics}
     return (
@@ -149,11 +167,10 @@ def print_summary(console: Console, report: Report) -> None:
         and f"{report.progress_efficiency:.2f}",
         "Handoff gap": report.handoff_gap_count
         and f"p50 {report.handoff_gap_p50_s:.1f} s, p95 {report.handoff_gap_p95_s:.1f} s",
-        "Version gap": report.accepted_turn_count
-        and f"mean {report.version_gap_mean_intervals:.1f}, longest "
-        f"{report.version_gap_max_intervals:.1f} intervals of {report.interval_s:g} s",
+        **_describe_throughput(report.throughput),
         "Validators' CPU": report.validator_cpu_share
-        and f"{report.validator_cpu_share:.0%} of the kept training's",
+        and f"{report.validator_cpu_share:.0%} of the kept training's, "
+        f"{report.throughput.validator_cpu_ratio or 0:.0%} of the honest contributors'",
         "Never had a turn": ", ".join(report.missed_behaviors),
         "Books": f"{books.funded} funded = {books.balances} balances + {books.reward_pool} pool "
         f"+ {books.forfeited_pool} forfeited",

@@ -8,16 +8,20 @@ import sys
 import time
 from collections import defaultdict
 from collections.abc import Collection, Mapping
+from pathlib import Path
 from typing import NoReturn
 
 import msgspec
 import numpy as np
 import psutil
 
-from mirelay.simulation.history import History, HistoryWriter, ResourcesSampled
+from mirelay.protocol.network import Role
+from mirelay.simulation.cluster.local import LocalCluster
+from mirelay.simulation.history import History, HistoryWriter, ResourcesSampled, StorageMeasured
 
 _SAMPLE_INTERVAL_S = 0.25
 _SAMPLES_PER_RECORD = 4
+_STORAGE_INTERVAL_S = 5.0
 
 
 class ResourceSummary(msgspec.Struct, frozen=True, kw_only=True):
@@ -59,6 +63,21 @@ def compute_cpu_duration_s(history: History, role: str, start_s: float) -> float
 
 def count_available_cores() -> int:
     return len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
+
+
+async def monitor_storage(cluster: LocalCluster, history: HistoryWriter) -> NoReturn:
+    """Record the size of each replica that runs on this machine."""
+    while True:
+        for index in [index for role, index in cluster.processes if role is Role.REPLICA]:
+            directory = cluster.layout.get_data_directory(Role.REPLICA, index)
+            with contextlib.suppress(FileNotFoundError):  # The replica has deleted a listed file.
+                byte_count = await asyncio.to_thread(_measure_directory, directory)
+                history.write_record(StorageMeasured(index, time.monotonic(), byte_count))
+        await asyncio.sleep(_STORAGE_INTERVAL_S)
+
+
+def _measure_directory(directory: Path) -> int:
+    return sum(path.stat().st_size for path in directory.rglob("*"))
 
 
 class ResourceMonitor:

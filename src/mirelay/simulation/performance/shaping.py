@@ -53,7 +53,7 @@ class AccessLink:
     """The proxies of one client, one for each replica. `byte_count` sums both directions."""
 
     def __init__(self, profile: LinkProfile) -> None:
-        self.byte_count = 0
+        self.byte_count = self.download_byte_count = 0
         self.round_trip_s = profile.round_trip_s
         self.downlink = Channel(profile.downlink_bytes_s, profile.round_trip_s / 2)
         self.uplink = Channel(profile.uplink_bytes_s, profile.round_trip_s / 2)
@@ -61,7 +61,7 @@ class AccessLink:
 
     async def start_proxies(self, urls: Sequence[str]) -> tuple[str, ...]:
         """Return the URLs to use instead of `urls`."""
-        self._proxies = [_ShapedLink(self, url, self._count_chunk) for url in urls]
+        self._proxies = [ShapedLink(self, "client", url, url, self._count_chunk) for url in urls]
         for proxy in self._proxies:
             await proxy.start()
         return tuple(proxy.url for proxy in self._proxies)
@@ -72,12 +72,20 @@ class AccessLink:
 
     def _count_chunk(self, chunk: Chunk) -> bool:
         self.byte_count += chunk.size_bytes
+        self.download_byte_count += chunk.is_reply * chunk.size_bytes
         return False
 
 
-class _ShapedLink(Link):
-    def __init__(self, access: AccessLink, url: str, on_chunk: Callable[[Chunk], bool]) -> None:
-        super().__init__("client", url, url, on_chunk)
+class ShapedLink(Link):
+    def __init__(
+        self,
+        access: AccessLink,
+        source: str,
+        destination: str,
+        url: str,
+        on_chunk: Callable[[Chunk], bool],
+    ) -> None:
+        super().__init__(source, destination, url, on_chunk)
         self._access = access
 
     async def read_chunks(

@@ -1,0 +1,34 @@
+"""Splits a directory of classes into the directories that `dataset.is_split` expects."""
+
+import os
+import shutil
+from pathlib import Path
+
+import numpy as np
+
+from mirelay.operator.genesis.defaults import list_class_names
+from mirelay.simulation.data.files import get_dataset_path
+from mirelay.simulation.data.settings import DatasetSettings
+from mirelay.simulation.data.split import split_dataset
+from mirelay.tasks.photos.dataset import LabelledPhotoDataset
+from mirelay.tasks.photos.index import update_index
+from mirelay.tasks.photos.options import PhotoClassOptions
+
+
+def split_class_directories(settings: DatasetSettings, seed: int, output_directory: Path) -> None:
+    """Each contributor then indexes a directory of its own, with the network's unadapted task."""
+    source = get_dataset_path(settings)
+    options = PhotoClassOptions(class_names=tuple(list_class_names(source)), preset="tiny")
+    index = update_index(source, options)
+    labels = np.array(index.labels, np.int64)
+    dataset = LabelledPhotoDataset(index.photo_hashes, labels, index.read_pixels)
+    split = split_dataset(dataset, settings, seed)
+    subsets = {name: getattr(split, name) for name in ("training", "secret", "test")}
+    subsets["cheaters"] = split.cheater
+    subsets |= {f"collections/{number}": item for number, item in enumerate(split.collections)}
+    for name, indices in subsets.items():
+        for path in (os.fsdecode(index.paths[item]) for item in indices):
+            (destination := output_directory / name / path).parent.mkdir(
+                parents=True, exist_ok=True
+            )
+            shutil.copyfile(source / path, destination)
