@@ -17,6 +17,7 @@ from torch.nn.functional import normalize
 from mirelay.operator.genesis.fitting import fit_initial_model
 from mirelay.operator.genesis.inputs import load_training_inputs
 from mirelay.operator.genesis.staging import stage_inputs
+from mirelay.operator.handoff_budget import derive_handoff_budget
 from mirelay.operator.specification import NetworkSpecification
 from mirelay.protocol.config_files import load_config
 from mirelay.tasks.backend import Backend
@@ -152,7 +153,9 @@ def measure_leakage(specification, inputs, dataset, overrides, example_count):
     indices = np.random.default_rng(specification.seed).choice(
         len(dataset), (TURN_COUNT, example_count), replace=False
     )
-    bit_count = specification.create_uncalibrated_parameters().bits_per_parameter
+    bit_count = derive_handoff_budget(
+        specification, model.weights.manifest
+    ).parameters.bits_per_parameter
     turns = []
     for recipe in (replace(model.recipe, **item) for item in overrides):
         for part in indices:

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from benchmarks.offline_chain.scoring import score_weights
 from benchmarks.offline_chain.workload import is_narrow
 from mirelay.operator.genesis.fitting import fit_initial_model
+from mirelay.operator.handoff_budget import derive_handoff_budget
 from mirelay.operator.offline_chain import OfflineChain
 from mirelay.simulation.strategies.registry import load_strategy
 from mirelay.simulation.strategies.strategy import StrategyContext
@@ -35,7 +36,7 @@ class Relay:
         self.chain = OfflineChain(
             workload.runner,
             model,
-            specification.create_uncalibrated_parameters(),
+            derive_handoff_budget(specification, model.weights.manifest).parameters,
             workload.inputs.secret_data,
             seed=job.seed,
             kept_version_count=max([model.recipe.export_version_count, *counts]),

@@ -103,8 +103,10 @@ def test_durations_follow_turn_seconds(example_path, turn_seconds, lease_ms):
 def test_dry_run_estimates_a_day_and_writes_nothing(example_path, tmp_path):
     arguments = ("network", "init", example_path, "--dry-run", "-d", tmp_path / "network")
     estimate = run_mirelay_json(*arguments)["estimate"]
-    assert (estimate["turn_count"], estimate["reward_credits"]) == (172_800, 17_280_000)
-    bits_per_parameter = 32 * estimate["disk_bytes"] / 172_800 / estimate["snapshot_bytes"]
+    turn_count = estimate["turn_count"]  # The handoff of 1.1 s exceeds the interval of 0.5 s.
+    assert turn_count == pytest.approx(86_400 / 1.13, rel=0.02)
+    assert estimate["reward_credits"] == 100 * turn_count
+    bits_per_parameter = 32 * estimate["disk_bytes"] / turn_count / estimate["snapshot_bytes"]
     assert bits_per_parameter == pytest.approx(2.25, rel=0.1)
     assert [path.name for path in tmp_path.iterdir()] == ["examples"]
 

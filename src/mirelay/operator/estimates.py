@@ -26,7 +26,7 @@ class TrainingSummary(Message, frozen=True):
 
 
 class DailyEstimate(Message, frozen=True):
-    """One turn per interval, each with its whole codec budget and full pay. Not an upper bound."""
+    """One full-size, fully paid turn per interval or per handoff, whichever is longer."""
 
     turn_count: int
     disk_bytes: int  # On each replica.
@@ -41,10 +41,15 @@ def compute_daily_turn_count(parameters: Parameters) -> int:
 
 
 def estimate_day(
-    parameters: Parameters, *, turn_bytes: int, snapshot_bytes: int, node_count: int
+    parameters: Parameters,
+    *,
+    turn_bytes: int,
+    snapshot_bytes: int,
+    node_count: int,
+    handoff_ms: int = 0,
 ) -> DailyEstimate:
     """`node_count` counts replicas and validators. All but the leader download each turn."""
-    turn_count = compute_daily_turn_count(parameters)
+    turn_count = _DAY_MS // max(parameters.interval_ms, handoff_ms)
     # A contributor loads a snapshot and the versions after it, and then every version that is
     # accepted during the call and the turn.
     followed_count = parameters.call_count + parameters.pipeline_depth

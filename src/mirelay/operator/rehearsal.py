@@ -15,6 +15,7 @@ from mirelay.operator.genesis.inputs import load_training_inputs
 from mirelay.operator.genesis.model import InitialModel
 from mirelay.operator.genesis.phases import PhaseRunner
 from mirelay.operator.genesis.training import InitialTrainer
+from mirelay.operator.handoff_budget import derive_handoff_budget
 from mirelay.operator.offline_chain import OfflineChain, TurnResult
 from mirelay.operator.specification import NetworkSpecification
 from mirelay.protocol.config_files import ConfigError
@@ -48,7 +49,9 @@ def rehearse_network(
     generator = np.random.default_rng(seed)
     indices = generator.permutation(len(dataset))  # `ModelFitter` has trained on the first ones.
     trainer = InitialTrainer(runner, model.recipe, dataset, inputs.secret_data)
-    parameters = specification.create_uncalibrated_parameters()
+    parameters = derive_handoff_budget(
+        specification, inputs.weights.manifest, model.step_ms
+    ).parameters
     results: list[TurnResult] = []
     qualities: list[Quality] = []
 

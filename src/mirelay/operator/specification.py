@@ -19,6 +19,7 @@ from mirelay.protocol.types import Message, Natural, Positive
 LOOPBACK_HOST = "127.0.0.1"
 MAX_VALIDATOR_COUNT = 64
 MAX_CERTIFICATE_DAYS = 36_500
+_NOMINAL_TURN_S = 60.0  # Applies until `derive_handoff_budget` knows the model.
 _INITIAL_TRAINING_TURN_COUNT = 20
 _WARMUP_TURN_COUNT = 6  # Turns from random weights are unlike all later ones.
 _MAX_DEFAULT_INITIAL_TRAINING_S = 1800
@@ -76,7 +77,7 @@ class NetworkSpecification(Message, frozen=True, kw_only=True):
     training_data: Path  # Trains version 0. It is not distributed.
     secret_data: Path  # Copied to every validator.
     public_data: Path | None = None  # Ignored with a warning: a network publishes no examples.
-    turn_seconds: Annotated[float, Meta(ge=0.01, le=86_400)] = 60.0
+    turn_seconds: Annotated[float, Meta(ge=0.01, le=86_400)] | None = None  # Default: derived.
     step_count: Positive | None = None  # Of a full turn. Default: fill `turn_seconds`.
     initial_training_seconds: TrainingSeconds | None = None
     seed: Natural = 0
@@ -126,13 +127,14 @@ class NetworkSpecification(Message, frozen=True, kw_only=True):
     def get_validator_count(self) -> int:
         return self.validator_count or len(self.replicas)
 
-    def count_initial_steps(self, turn_step_count: int) -> int:
+    def count_initial_steps(
+        self, turn_step_count: int, derived_turn_s: float = _NOMINAL_TURN_S
+    ) -> int:
         """Convert `initial_training_seconds` to steps, so that load cannot change version 0."""
+        turn_s = self.turn_seconds or derived_turn_s
         if (seconds := self.initial_training_seconds) is None:
-            seconds = min(
-                _INITIAL_TRAINING_TURN_COUNT * self.turn_seconds, _MAX_DEFAULT_INITIAL_TRAINING_S
-            )
-        step_count = round(turn_step_count * seconds / self.turn_seconds)
+            seconds = min(_INITIAL_TRAINING_TURN_COUNT * turn_s, _MAX_DEFAULT_INITIAL_TRAINING_S)
+        step_count = round(turn_step_count * seconds / turn_s)
         return step_count or _WARMUP_TURN_COUNT * turn_step_count
 
     def check_data_paths(self) -> None:
@@ -153,7 +155,7 @@ class NetworkSpecification(Message, frozen=True, kw_only=True):
         """Combine the calibrated values, the derived durations and the overrides."""
         turn_ms = self.parameters.get("turn_duration_ms")
         if not isinstance(turn_ms, int):  # The conversion below refuses another type.
-            turn_ms = round(self.turn_seconds * 1000)
+            turn_ms = round((self.turn_seconds or _NOMINAL_TURN_S) * 1000)
         depth = self.parameters.get("pipeline_depth")
         if not isinstance(depth, int) or depth < 1:
             depth = DEFAULT_PIPELINE_DEPTH

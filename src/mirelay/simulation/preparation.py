@@ -16,6 +16,7 @@ from mirelay.operator.genesis.directories import write_network
 from mirelay.operator.genesis.model import InitialModel
 from mirelay.operator.genesis.phases import PhaseRunner, ProgressCallback
 from mirelay.operator.genesis.staging import import_pretrained_model
+from mirelay.operator.handoff_budget import derive_handoff_budget
 from mirelay.operator.layout import CERTIFICATE_FILE, TLS_KEY_FILE, NetworkLayout
 from mirelay.operator.specification import LOOPBACK_HOST, NetworkSpecification, ReplicaSpecification
 from mirelay.protocol.config_files import ConfigError
@@ -112,7 +113,9 @@ async def prepare_network(
         specification = replace(inputs.specification, replicas=replicas)
         layout = write_network(specification, inputs.model, directory / NETWORK_DIRECTORY_NAME)
         _certify_loopback(layout, replicas)
-        parameters = specification.create_uncalibrated_parameters()
+        parameters = derive_handoff_budget(
+            specification, inputs.model.weights.manifest, inputs.model.step_ms
+        ).parameters
         return PreparedNetwork(
             **vars(inputs),
             layout=layout,

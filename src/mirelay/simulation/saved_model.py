@@ -24,6 +24,7 @@ _WEIGHTS_FILE_NAME = "weights.safetensors"
 _CALIBRATION_FILE_NAME = "calibration.json"
 _RECIPE_FILE_NAME = "recipe.json"
 _METRIC_FILE_NAME = "metric.safetensors"
+_STEP_FILE_NAME = "step-ms.txt"
 
 
 def save_initial_model(model: InitialModel, directory: Path) -> None:
@@ -34,6 +35,7 @@ def save_initial_model(model: InitialModel, directory: Path) -> None:
     if model.metric_blob:
         (directory / _METRIC_FILE_NAME).write_bytes(model.metric_blob)
     save_minimum_turn_ms(directory, model.minimum_turn_ms)
+    (directory / _STEP_FILE_NAME).write_text(str(model.step_ms), "utf-8")
 
 
 def load_initial_model(specification: NetworkSpecification, directory: Path) -> InitialModel:
@@ -66,7 +68,7 @@ def load_initial_model(specification: NetworkSpecification, directory: Path) -> 
             f"{limits.step_count}, but step_count is {specification.step_count}."
         )
     secret_data = load_dataset(task, specification, "secret_data")
-    metric_path = directory / _METRIC_FILE_NAME
+    metric_path, step_path = directory / _METRIC_FILE_NAME, directory / _STEP_FILE_NAME
     return InitialModel(
         weights,
         recipe,
@@ -75,4 +77,5 @@ def load_initial_model(specification: NetworkSpecification, directory: Path) -> 
         compute_source_hash(specification),
         minimum_turn_ms=load_minimum_turn_ms(directory),
         metric_blob=metric_path.read_bytes() if metric_path.exists() else None,
+        step_ms=int(step_path.read_text("utf-8")) if step_path.exists() else 0,
     )

@@ -58,7 +58,7 @@ def create_network(specification: Path, is_dry_run: bool, directory: Path, as_js
 
         model = None if is_dry_run else initialize_network(settings, directory, phases)
         manifest = model.weights.manifest if model else check_network(settings, phases)
-    estimate = estimate_network(settings, manifest)
+    estimate = estimate_network(settings, manifest, model.step_ms if model else 0)
     estimate_text = "\n".join(format_estimate(estimate, settings.pool_funding))
     if model is None:
         print_result({"estimate": estimate}, as_json, estimate_text)

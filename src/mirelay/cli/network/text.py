@@ -74,6 +74,7 @@ def _format_quality(quality: Quality) -> str:
 
 
 def format_estimate(estimate: DailyEstimate, pool_funding: int) -> Iterator[str]:
+    yield f"Expected rate: {estimate.turn_count / 24:,.0f} versions an hour."
     yield f"Per day, for one fully paid turn in each interval ({estimate.turn_count:,} turns):"
     yield (
         f"  Disk:    {format_size(estimate.disk_bytes)} on each replica "

@@ -13,6 +13,7 @@ from mirelay.operator.estimates import DailyEstimate, estimate_day
 from mirelay.operator.genesis.model import InitialModel
 from mirelay.operator.genesis.staging import find_cache_directory
 from mirelay.operator.genesis_weights import write_genesis_weights
+from mirelay.operator.handoff_budget import derive_handoff_budget
 from mirelay.operator.layout import (
     NetworkLayout,
     OperatorConfig,
@@ -24,7 +25,7 @@ from mirelay.operator.parameter_rules import (
     check_upload_time,
 )
 from mirelay.operator.specification import NetworkSpecification
-from mirelay.protocol.network import Genesis, Member, Parameters, Role, TaskSpecification
+from mirelay.protocol.network import Genesis, Member, Role, TaskSpecification
 from mirelay.protocol.node_config import Peer
 from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.steering import Steering
@@ -38,19 +39,18 @@ from mirelay.tasks.sequences.options import SEQUENCE_SUFFIXES
 from mirelay.tasks.source_imports import compute_import_hashes
 from mirelay.validation.public_limits import encode_limits
 from mirelay.weights.manifest import Manifest, TensorRole
-from mirelay.weights.segment import get_turn_byte_budget
-
-# Lets a contributor split a turn into several segments, each with its own header and buffers.
-_UPLOAD_HEADROOM_FACTOR = 2
 
 
-def estimate_network(specification: NetworkSpecification, manifest: Manifest) -> DailyEstimate:
+def estimate_network(
+    specification: NetworkSpecification, manifest: Manifest, step_ms: int = 0
+) -> DailyEstimate:
     """Refuse parameters that an upload cannot fit, and estimate a day."""
-    turn_bytes = _compute_turn_bytes(specification, manifest)
-    parameters = _create_parameters(specification, turn_bytes)
+    parameters, turn_bytes, handoff_ms = derive_handoff_budget(specification, manifest, step_ms)
+    check_upload_size(parameters, turn_bytes)
     check_upload_time(parameters, turn_bytes, specification.uplink_mbit_s)
     return estimate_day(
         parameters,
+        handoff_ms=handoff_ms,
         turn_bytes=turn_bytes,
         snapshot_bytes=sum(
             spec.byte_count for spec in manifest.tensors if spec.role is not TensorRole.FROZEN
@@ -85,7 +85,10 @@ def write_directories(
     if model.source_hash is not None:  # Otherwise the task is not pinned.
         source = find_task_source(specification.task, specification.task_file)
         import_hashes = compute_import_hashes(specification.task, source)
-    turn_bytes = _compute_turn_bytes(specification, model.weights.manifest)
+    parameters, turn_bytes, _ = derive_handoff_budget(
+        specification, model.weights.manifest, model.step_ms
+    )
+    check_upload_size(parameters, turn_bytes)
     with tempfile.TemporaryDirectory(dir=layout.directory) as name:
         weights_path = Path(name) / "weights"
         frozen_paths = write_genesis_weights(specification, model.weights, weights_path)
@@ -99,9 +102,7 @@ def write_directories(
             name=specification.name,
             operator_key=operator_key.public_key,
             members=tuple(member_keys),
-            parameters=fit_default_timeout(
-                specification, _create_parameters(specification, turn_bytes), model.minimum_turn_ms
-            ),
+            parameters=fit_default_timeout(specification, parameters, model.minimum_turn_ms),
             task=TaskSpecification(
                 name=specification.task,
                 options_json=encode_canonical_json(options).decode(),
@@ -170,19 +171,6 @@ def _generate_members(specification: NetworkSpecification) -> Mapping[Member, Si
         key = SigningKey.generate()
         keys[Member(Role.VALIDATOR, index, 0, key.public_key)] = key
     return keys
-
-
-def _compute_turn_bytes(specification: NetworkSpecification, manifest: Manifest) -> int:
-    bits_per_parameter = specification.create_uncalibrated_parameters().bits_per_parameter
-    return get_turn_byte_budget(manifest, bits_per_parameter)
-
-
-def _create_parameters(specification: NetworkSpecification, turn_bytes: int) -> Parameters:
-    parameters = specification.create_parameters(
-        max_upload_bytes=_UPLOAD_HEADROOM_FACTOR * turn_bytes
-    )
-    check_upload_size(parameters, turn_bytes)
-    return parameters
 
 
 def _compute_blob_reference(path: Path) -> BlobReference:

@@ -15,8 +15,10 @@ from mirelay.operator.genesis.model import InitialModel
 from mirelay.operator.genesis.phases import PhaseRunner
 from mirelay.operator.genesis.timing import TIMED_EXAMPLE_COUNT, measure_turn_steps
 from mirelay.operator.genesis.training import EVALUATION_EXAMPLE_COUNT, InitialTrainer
+from mirelay.operator.handoff_budget import derive_handoff_budget
 from mirelay.operator.minimum_turn import fit_default_timeout
 from mirelay.operator.specification import NetworkSpecification
+from mirelay.protocol.network import Parameters
 from mirelay.tasks.backend import Backend
 from mirelay.tasks.metric.blob import decode_metric, encode_metric
 from mirelay.tasks.metric.measurement import measure_metric
@@ -51,12 +53,12 @@ class ModelFitter:
         training_share: float = 1.0,
     ) -> None:
         """`training_share` reduces the examples and the steps of version 0."""
-        self._training_share = training_share
+        self._training_share, self._step_ms = training_share, 0
         self._specification, self._inputs, self._run_phase = specification, inputs, phases.run_phase
         self._runner, self._secret_data = inputs.runner, inputs.secret_data
 
     def fit_model(self) -> InitialModel:
-        step_count, minimum_turn_ms = self._run_phase(
+        step_count, minimum_turn_ms, self._step_ms = self._run_phase(
             "Timing a turn", (1 + TRAINING_COST) * TIMED_EXAMPLE_COUNT, self._time_turn
         )
         recipe, weights, training = self.fit_version_0(step_count)
@@ -66,7 +68,7 @@ class ModelFitter:
         backend = runner.evaluation_backend
         runner.evaluation_backend = Backend(backend.device)
         arguments = runner, recipe, metric, weights, 0, self._secret_data, generator
-        bits = self._specification.create_uncalibrated_parameters().bits_per_parameter
+        bits = self._derive_parameters().bits_per_parameter
         limits = self._run_phase(
             "Measuring the gate's limits",
             _LIMITS_COST,
@@ -82,6 +84,7 @@ class ModelFitter:
             training,
             minimum_turn_ms,
             encode_metric(metric),
+            self._step_ms,
         )
 
     def fit_version_0(self, step_count: int) -> tuple[RecipeSettings, Weights, TrainingSummary]:
@@ -104,8 +107,9 @@ class ModelFitter:
                 recipe, weights, "the initial weights", _FIRST_METRIC_EXAMPLE_COUNT
             )
         trainer = InitialTrainer(runner, recipe, training_data, secret_data, metric)
+        turn_s = self._derive_parameters(self._step_ms).turn_duration_ms / 1000
         max_step_count = math.ceil(
-            self._training_share * self._specification.count_initial_steps(step_count)
+            self._training_share * self._specification.count_initial_steps(step_count, turn_s)
         )
         if is_pretrained and self._specification.initial_training_seconds is None:
             epoch_step_count = math.ceil(len(indices) / recipe.batch_size)
@@ -155,16 +159,23 @@ class ModelFitter:
         initial = self._inputs.weights
         return Weights(initial.manifest, parameters, buffers, initial.frozen), summary
 
-    def _time_turn(self) -> tuple[int, int]:
-        """Return the steps of a turn, and the milliseconds for the task's `min_example_count`."""
+    def _derive_parameters(self, step_ms: int = 0) -> Parameters:
+        manifest = self._inputs.weights.manifest
+        return derive_handoff_budget(self._specification, manifest, step_ms).parameters
+
+    def _time_turn(self) -> tuple[int, int, int]:
+        """Return the steps of a turn, `minimum_turn_ms` and `step_ms`."""
         runner, weights, is_pretrained, training_data, _ = self._inputs
-        parameters = (specification := self._specification).create_uncalibrated_parameters()
+        specification, parameters = self._specification, self._derive_parameters()
         recipe = create_recipe(runner.task, specification.recipe, is_pretrained=is_pretrained)
         turn_seconds = parameters.turn_duration_ms / 1000
         steps = measure_turn_steps(runner, recipe, weights, training_data, turn_seconds)
+        parameters = self._derive_parameters(step_ms := round(1000 * steps.step_seconds))
         fit_default_timeout(specification, parameters, steps.minimum_turn_ms)  # It can raise.
-        step_count = specification.step_count or steps.step_count
-        return max(step_count, steps.required_step_count), steps.minimum_turn_ms
+        step_count = specification.step_count or steps.count_steps(
+            parameters.turn_duration_ms / 1000
+        )
+        return max(step_count, steps.required_step_count), steps.minimum_turn_ms, step_ms
 
     def _fit_recipe(self) -> RecipeSettings:
         return fit_recipe(

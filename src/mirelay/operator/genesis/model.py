@@ -20,3 +20,4 @@ class InitialModel:
     training: TrainingSummary | None = None
     minimum_turn_ms: int = 0  # Of the steps for the task's `min_example_count`.
     metric_blob: bytes | None = None  # Without one, the metric is Euclidean.
+    step_ms: int = 0  # Of one training step on the operator's machine.

@@ -21,9 +21,12 @@ _TIMING_COUNT = 3  # Where a timing can refuse a network. Load only lengthens it
 
 
 class TurnSteps(NamedTuple):
-    step_count: int  # That this machine runs in a turn.
+    step_seconds: float
     required_step_count: int  # For the task's `min_example_count`.
     minimum_turn_ms: int  # What a contributor reserves for those, or 0 for a single step.
+
+    def count_steps(self, turn_seconds: float) -> int:
+        return math.ceil(min(turn_seconds / self.step_seconds, _MAX_STEP_COUNT))
 
 
 def measure_turn_steps(
@@ -39,8 +42,7 @@ def measure_turn_steps(
         for _ in range(_TIMING_COUNT if required_count > 1 else 1)
     )
     required_ms = math.ceil(1000 * REQUIRED_STEP_MARGIN * required_count * step_seconds)
-    step_count = math.ceil(min(turn_seconds / step_seconds, _MAX_STEP_COUNT))
-    return TurnSteps(step_count, required_count, required_ms if required_count > 1 else 0)
+    return TurnSteps(step_seconds, required_count, required_ms if required_count > 1 else 0)
 
 
 def measure_step_seconds(
