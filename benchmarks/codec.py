@@ -1,105 +1,98 @@
-"""Measure the segment codec: `python benchmarks/codec.py PARAMETER_COUNT`."""
+"""Times the arithmetic of a handoff: `python benchmarks/codec.py PARAMETER_COUNT`."""
 
 import statistics
 import time
 from collections import defaultdict
-from collections.abc import Iterator
 from contextlib import contextmanager
 
 import click
-import numpy as np
+import torch
+from torch import nn
 
-from mirelay.weights.manifest import Manifest, TensorRole, TensorSpec
-from mirelay.weights.model_weights import Weights
-from mirelay.weights.segment import SegmentEncoder, create_child, get_turn_byte_budget
+from mirelay.tasks.backend import Backend
+from mirelay.tasks.heap import retain_freed_memory
+from mirelay.tasks.metric.factor import Factor
+from mirelay.tasks.metric.metric import Metric, TensorMetric
+from mirelay.tasks.model_state import bind_weights, create_manifest, read_weights, rebase_model
+from mirelay.tasks.preconditioned import PreconditionedOptimizer
+from mirelay.validation.public_checks import measure_delta
+from mirelay.weights.segment import create_child, encode_turn
 
-TURN_ID = 1
-PLANS = ((2.25,), (1.35, 0.9, 0.0), (1.0,), (4.0,))
-
-
-def create_turn(parameter_count: int, distribution: str, seed: int) -> tuple[Weights, Weights]:
-    """Return parent and trained weights of 48 linear layers with unequal update sizes."""
-    width = round((parameter_count / 48) ** 0.5)
-    manifest = Manifest(
-        tuple(
-            TensorSpec(f"layer{index}.{name}", shape, "float32", TensorRole.PARAMETER)
-            for index in range(48)
-            for name, shape in (("weight", (width, width)), ("bias", (width,)))
-        )
-    )
-    generator = np.random.default_rng(seed)
-    parent, trained = Weights.allocate(manifest), Weights.allocate(manifest)
-    for span in manifest.parameter_slices.values():
-        size = span.stop - span.start
-        update = generator.standard_normal(size, np.float32)
-        if distribution == "heavy-tailed":
-            update *= np.exp(generator.standard_normal(size, np.float32))
-        parent.parameters[span] = 0.02 * generator.standard_normal(size, np.float32)
-        trained.parameters[span] = parent.parameters[span] + update * generator.lognormal(-7, 0.3)
-    return parent, trained
+TURN_ID, METRIC_RANK, MAX_WIDTH = 1, 64, 1024
+BLOCK_SHAPES = [(1, 1)] * 4 + [(1, 4), (4, 1)]  # Of a transformer, in units of its width.
 
 
-def compute_squared_distance(first: Weights, second: Weights) -> float:
-    return sum(
-        float(np.square(first.parameters[span] - second.parameters[span]).sum())
-        for span in first.manifest.parameter_slices.values()
-    )
+def create_model(parameter_count):
+    width = min(MAX_WIDTH, round((parameter_count / 12) ** 0.5))
+    shapes = BLOCK_SHAPES * round(parameter_count / (12 * width**2))
+    return nn.ModuleList(nn.Linear(width * a, width * b, bias=False) for a, b in shapes)
+
+
+def create_factor(size):
+    values = 1 + size / torch.arange(1, METRIC_RANK + 1)
+    return Factor(torch.randn(size, METRIC_RANK).half(), values, torch.ones(1))
+
+
+def create_gradient(shape):
+    """Return a random matrix whose singular values fall as 1 / index."""
+    rank = min(shape)
+    return torch.randn(shape[0], rank) / torch.arange(1, rank + 1) @ torch.randn(rank, shape[1])
 
 
 @contextmanager
-def record_milliseconds(samples: list[float]) -> Iterator[None]:
-    start = time.perf_counter()
+def record_durations(samples):
+    wall_s, cpu_s = time.perf_counter(), time.process_time()
     yield
-    samples.append(1000 * (time.perf_counter() - start))
+    samples.append((1000 * (time.perf_counter() - wall_s), 1000 * (time.process_time() - cpu_s)))
 
 
-def measure_turn(
-    parent: Weights, trained: Weights, plan: tuple[float, ...], samples: dict[str, list[float]]
-) -> None:
-    """Time the author's and another member's work, for segments of `plan` bits per parameter."""
-    parent_hash = parent.compute_hash()
-    encoder, segments = SegmentEncoder(parent, parent_hash, TURN_ID), []
-    byte_budgets = [get_turn_byte_budget(parent.manifest, bits) for bits in plan]
-    for index, byte_budget in enumerate(byte_budgets, start=1):
-        with record_milliseconds(samples["final_ms" if index == len(plan) else "streamed_ms"]):
-            segments.append(encoder.encode_segment(trained, byte_budget))
-    with record_milliseconds(samples["hash_ms"]):
-        weights_hash = encoder.published.compute_hash()
-    with record_milliseconds(samples["apply_ms"]):
-        child = create_child(parent, segments, parent_hash=parent_hash, turn_id=TURN_ID)
-    with record_milliseconds(samples["load_ms"]):
-        loaded = child.copy()  # All that ModelRunner.train_turn does to load its parent.
-    if loaded.compute_hash() != weights_hash:
-        raise RuntimeError("the decoded weights differ from the published weights")
-    samples["handoff_ms"].append(
-        sum(samples[name][-1] for name in ("final_ms", "hash_ms", "apply_ms", "load_ms"))
-    )
-    samples["budget_percent"].append(100 * sum(map(len, segments)) / sum(byte_budgets))
-    samples["unsent_percent"].append(
-        100 * compute_squared_distance(trained, child) / compute_squared_distance(trained, parent)
-    )
+def measure_turn(model, metric, parent, bits, precision, samples):
+    trained, parent_hash = parent.copy(), parent.compute_hash()
+    with bind_weights(model, trained):
+        backend = Backend(precision=precision)
+        optimizer = PreconditionedOptimizer(
+            model, metric, backend, rate=1e3, steps_per_update=1, is_orthogonalized=True
+        )
+        for parameter in model.parameters():
+            parameter.grad = create_gradient(parameter.shape)
+        with record_durations(samples["rebase"]):
+            rebase_model(model, parent, parent, 1.0)
+        with record_durations(samples["update"]):
+            optimizer.add_batch(1.0)
+    with record_durations(samples["encode"]):
+        segments, child = encode_turn(parent, parent_hash, TURN_ID, trained, bits)
+    with record_durations(samples["hash"]):
+        weights_hash = child.compute_hash()
+    with record_durations(samples["norm"]):
+        measure_delta(metric, parent, child)
+    with record_durations(samples["apply"]):
+        decoded = create_child(parent, segments, parent_hash=parent_hash, turn_id=TURN_ID)
+    if decoded.compute_hash() != weights_hash:
+        raise RuntimeError("the decoded weights differ from the encoder's")
 
 
 @click.command()
 @click.argument("parameter_count", type=click.IntRange(min=1_000_000))
-@click.option("--distribution", type=click.Choice(["gaussian", "heavy-tailed"]), default="gaussian")
-@click.option("--repeat-count", default=5, help="Number of turns, each with new random weights.")
-def run_benchmark(parameter_count: int, distribution: str, repeat_count: int) -> None:
-    """Print median (minimum-maximum) of each figure. Unsent is the relative squared error."""
-    results: dict[tuple[float, ...], dict[str, list[float]]] = {
-        plan: defaultdict(list) for plan in PLANS
-    }
-    for seed in range(100, 100 + repeat_count):
-        parent, trained = create_turn(parameter_count, distribution, seed)
-        for plan, samples in results.items():
-            measure_turn(parent, trained, plan, samples)
-    for plan, samples in results.items():
-        figures = (
-            f"{name} {statistics.median(values):.1f} ({min(values):.1f}-{max(values):.1f})"
-            for name, values in samples.items()
+@click.option("--bits", default=0.8, help="Bits per parameter.")
+@click.option("--precision", type=click.Choice(["bfloat16", "float32"]), default="bfloat16")
+@click.option("--repeat-count", default=5, help="Number of turns, each with new gradients.")
+def run_benchmark(parameter_count, bits, precision, repeat_count):
+    """Print the median (minimum-maximum) wall time of each operation, and its median CPU time."""
+    torch.manual_seed(100)
+    model, samples = create_model(parameter_count), defaultdict(list)
+    parent = read_weights(model, create_manifest(model))
+    shapes = {name: parameter.shape for name, parameter in model.named_parameters()}
+    tensors = {name: TensorMetric(*map(create_factor, shape)) for name, shape in shapes.items()}
+    for _ in range(repeat_count):
+        measure_turn(model, Metric(parent.manifest, tensors), parent, bits, precision, samples)
+    for name, durations in samples.items():
+        wall_ms, cpu_ms = zip(*durations, strict=True)
+        click.echo(
+            f"{name}: {statistics.median(wall_ms):.0f} ({min(wall_ms):.0f}-{max(wall_ms):.0f}) ms, "
+            f"{statistics.median(cpu_ms):.0f} ms of CPU"
         )
-        click.echo(f"{' + '.join(map(str, plan))} bits  " + "  ".join(figures))
 
 
 if __name__ == "__main__":
+    retain_freed_memory()
     run_benchmark()

@@ -9,7 +9,7 @@ from torch.nn import functional
 from mirelay.tasks.metric.blob import decode_metric, encode_metric
 from mirelay.tasks.metric.covariance import CovarianceSum
 from mirelay.tasks.metric.measurement import measure_metric
-from mirelay.tasks.metric.metric import create_euclidean_metric
+from mirelay.tasks.metric.metric import TensorMetric, create_euclidean_metric
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import TaskError, TrainingRecipe
 
@@ -64,8 +64,8 @@ def test_full_rank_factor_equals_the_damped_covariance():
     (covariance_sum := CovarianceSum(6)).add_rows(rows)
     factor, _ = covariance_sum.create_factor(strength=3, max_rank=6)
     expected = torch.eye(6) + 3 * rows.T @ rows / rows.square().sum(dim=0).mean()
-    for dimension in (0, 1):
-        inverse = factor.multiply_matrix(torch.eye(6), -1, dimension)
+    for metric in (TensorMetric(rows=factor), TensorMetric(columns=factor)):
+        inverse = metric.multiply_tensor(torch.eye(6), -1)
         torch.testing.assert_close(inverse, expected.inverse(), atol=2e-3, rtol=0)
 
 

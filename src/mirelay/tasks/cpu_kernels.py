@@ -8,7 +8,7 @@ from torch import Tensor
 from torch.nn import functional
 from torch.overrides import TorchFunctionMode
 
-from mirelay.tasks.linear_kernels import IS_ONEDNN_AVAILABLE, is_dense_matrix
+from mirelay.tasks.linear_kernels import IS_ONEDNN_AVAILABLE, is_dense_matrix, is_onednn_faster
 
 # Below this number of multiplications, oneDNN's setup costs more than its kernel saves.
 _MIN_PRODUCT_SIZE = 1 << 21
@@ -22,6 +22,14 @@ class CpuKernelMode(TorchFunctionMode):
         self, func: Any, types: Any, args: Any = (), kwargs: dict[str, Any] | None = None
     ) -> Any:
         return _REPLACEMENTS.get(func, func)(*args, **(kwargs or {}))
+
+
+def multiply_matrices(left: Tensor, right: Tensor) -> Tensor:
+    """Return `left @ right` from this processor's fastest kernel, also outside `CpuKernelMode`."""
+    is_large = left.is_cpu and left.numel() * right.shape[1] >= _MIN_PRODUCT_SIZE
+    if is_large and _get_compute_dtype(left) is torch.float32 and is_onednn_faster():
+        return _multiply(left.contiguous(), right.T)
+    return left @ right
 
 
 def _apply_linear(input: Tensor, weight: Tensor, bias: Tensor | None = None) -> Tensor:

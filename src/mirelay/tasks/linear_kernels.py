@@ -26,9 +26,13 @@ CPU_CAPABILITIES = () if torch.cpu.get_capabilities().get("amx_tile") else ("AVX
 _MAX_DIMENSION_COUNT = 5  # The limit of `to_mkldnn`.
 
 
+def is_onednn_faster() -> bool:
+    return IS_ONEDNN_AVAILABLE and torch.backends.cpu.get_cpu_capability() in CPU_CAPABILITIES
+
+
 def use_onednn_kernels(model: nn.Module) -> None:
     """Convert the input of each large `nn.Linear` to oneDNN's layout, which selects the kernel."""
-    if not IS_ONEDNN_AVAILABLE or torch.backends.cpu.get_cpu_capability() not in CPU_CAPABILITIES:
+    if not is_onednn_faster():
         return
     for module in model.modules():
         # Another `forward` may apply operations that oneDNN's layout does not support.

@@ -51,7 +51,7 @@ class Muon(Optimizer):
         update.lerp_(state["momentum"].lerp_(update, 1 - MOMENTUM), MOMENTUM)
         with self._backend.use_kernels():
             if min(update.shape) > MAX_ORTHOGONALIZED_RANK:
-                state["vectors"] = _clip_singular_values(update, state.get("vectors"))
+                state["vectors"] = clip_singular_values(update, _CLIPPED_RANK, state.get("vectors"))
             elif (factor := state.get("factor")) is None:
                 update = orthogonalize_matrix(update)
             else:
@@ -82,15 +82,18 @@ def orthogonalize_matrix(matrix: Tensor, iteration_count: int = _ITERATION_COUNT
     return matrix
 
 
-def _clip_singular_values(matrix: Tensor, right_vectors: Tensor | None) -> Tensor:
-    """Lower the `_CLIPPED_RANK` largest singular values to the smallest of them, in place.
+def clip_singular_values(
+    matrix: Tensor, rank: int, right_vectors: Tensor | None = None, min_share: float = 0.0
+) -> Tensor:
+    """Lower the `rank` largest singular values to the smallest of them, in place.
 
+    None is lowered below about `min_share` of the largest.
     Each call runs one subspace iteration. Pass its result as `right_vectors` to the next call.
     """
     is_tall = matrix.shape[0] > matrix.shape[1]
     rows = matrix.T if is_tall else matrix
     if right_vectors is None:
-        right_vectors = rows[:: len(rows) // _CLIPPED_RANK][:_CLIPPED_RANK].contiguous()
+        right_vectors = rows[:: len(rows) // rank][:rank].contiguous()
     # MPS lacks both decompositions, so they run on the CPU. `eigh` raises an error for NaN.
     basis = torch.linalg.qr(_multiply(rows, right_vectors.T).float().cpu()).Q.to(matrix)
     projection = _multiply(basis.T, rows).float()
@@ -98,7 +101,8 @@ def _clip_singular_values(matrix: Tensor, right_vectors: Tensor | None) -> Tenso
         _multiply(projection, projection.T).cpu().nan_to_num(posinf=0, neginf=0)
     )
     values = eigenvalues.clamp(min=_MIN_EIGENVALUE_RATIO * eigenvalues[-1] + _MIN_NORM).sqrt()
-    excess = basis @ (rotation * (1 - values[0] / values) @ rotation.T).to(matrix)
+    limit = values[0].maximum(min_share * values[-1] * (values / values[-1]).norm(4))
+    excess = basis @ (rotation * (1 - limit / values).clamp(min=0) @ rotation.T).to(matrix)
     right_vectors = _multiply((rotation / values).T.flip(0).to(projection), projection)
     projection = projection.to(matrix)
     matrix.addmm_(*((projection.T, excess.T) if is_tall else (excess, projection)), alpha=-1)

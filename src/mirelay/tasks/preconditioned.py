@@ -6,8 +6,14 @@ from torch.optim import Optimizer
 
 from mirelay.tasks.backend import Backend
 from mirelay.tasks.metric.metric import Metric, TensorMetric
-from mirelay.tasks.muon import orthogonalize_matrix
+from mirelay.tasks.muon import clip_singular_values, orthogonalize_matrix
 from mirelay.tasks.task import TaskError
+
+# The cost per parameter of Newton-Schulz iterations grows with the width of a matrix. Above this
+# width, only the largest singular values are equalized (journal/serial-arithmetic.md).
+MAX_ITERATED_WIDTH = 512
+_CLIPPED_RANK = 128
+_MIN_CLIPPED_SHARE = 1 / 41  # Three iterations amplify a small singular value by 41.
 
 
 class PreconditionedOptimizer(Optimizer):
@@ -59,10 +65,17 @@ class PreconditionedOptimizer(Optimizer):
         self._loss_sum = 0.0
 
     def _compute_direction(self, metric: TensorMetric, gradient: Tensor) -> Tensor:
-        if not self._is_orthogonalized or gradient.ndim < 2 or not gradient.any():
+        if not self._is_orthogonalized or gradient.ndim < 2:
             return metric.multiply_tensor(gradient, -1)
         whitened = metric.multiply_tensor(gradient, -0.5).flatten(1)
+        if not (norm := torch.linalg.vector_norm(whitened)):
+            return whitened.view_as(gradient)
+        result = whitened.div_(norm).to(self._dtype)
         with self._backend.use_kernels():
-            result = orthogonalize_matrix(whitened.to(self._dtype)).float()
-        result *= torch.linalg.vector_norm(whitened) / torch.linalg.vector_norm(result)
-        return metric.multiply_tensor(result, -0.5).view_as(gradient)
+            if min(result.shape) > MAX_ITERATED_WIDTH:
+                clip_singular_values(result, _CLIPPED_RANK, min_share=_MIN_CLIPPED_SHARE)
+            else:
+                result = orthogonalize_matrix(result)
+        whitened.copy_(result)
+        whitened *= norm / torch.linalg.vector_norm(whitened)
+        return metric.multiply_tensor(whitened, -0.5).view_as(gradient)

@@ -28,16 +28,12 @@ class Factor:
         # Rounded vectors are not orthonormal, which could make an inverse indefinite.
         return orthonormalize_columns(self.vectors)
 
-    def multiply_matrix(self, matrix: Tensor, power: float, dimension: int) -> Tensor:
-        """Apply this factor's `power` along `dimension`. The terms cancel, which needs float32."""
-        tails = self.tails.to(matrix.device) ** power
-        result = matrix * tails.unsqueeze(1 - dimension)
+    def get_terms(self, power: float, device: torch.device) -> tuple[Tensor, Tensor, Tensor]:
+        """Return the terms of this factor's `power`: `tails * (I + basis gains basis')`."""
+        tails = self.tails.to(device)
         if not len(self.values):
-            return result
-        basis, gains = self._basis.to(matrix.device), self.values.to(matrix.device) ** power - tails
-        if dimension == 0:
-            return result.addmm_(basis * gains, basis.T @ matrix)
-        return result.addmm_(matrix @ basis * gains, basis.T)
+            return tails**power, self.vectors.to(tails), self.values.to(device)
+        return tails**power, self._basis.to(device), (self.values.to(device) / tails) ** power - 1
 
 
 def create_diagonal_factor(diagonal: Tensor) -> Factor:

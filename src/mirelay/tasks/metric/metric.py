@@ -9,6 +9,7 @@ import torch
 from torch import Tensor
 from torch.utils.dlpack import from_dlpack
 
+from mirelay.tasks.cpu_kernels import multiply_matrices
 from mirelay.tasks.metric.factor import IDENTITY_FACTOR, Factor
 from mirelay.weights.manifest import Manifest, TensorRole
 from mirelay.weights.model_weights import FloatArray, Weights
@@ -26,9 +27,37 @@ class TensorMetric(NamedTuple):
     scale: float = 1.0
 
     def multiply_tensor(self, tensor: Tensor, power: float) -> Tensor:
+        """For a negative `power` the terms cancel, which needs float32."""
         matrix = tensor.reshape(get_matrix_shape(tensor.shape))
-        matrix = self.columns.multiply_matrix(self.rows.multiply_matrix(matrix, power, 0), power, 1)
-        return matrix.mul_(self.scale**-power).reshape(tensor.shape)
+        row_tails, row_basis, row_gains = self.rows.get_terms(power, tensor.device)
+        column_tails, column_basis, column_gains = self.columns.get_terms(power, tensor.device)
+        result = matrix * (row_tails[:, None] * (column_tails * self.scale**-power))
+        if len(row_gains):
+            result += multiply_matrices(
+                row_basis * row_gains, multiply_matrices(row_basis.T, result)
+            )
+        if len(column_gains):
+            projection = multiply_matrices(result, column_basis)
+            result += multiply_matrices(projection * column_gains, column_basis.T)
+        return result.reshape(tensor.shape)
+
+    def compute_squared_norm(self, tensor: Tensor) -> float:
+        """Sum the projections on both bases, which takes half the products of whitening."""
+        matrix = tensor.reshape(get_matrix_shape(tensor.shape))
+        row_tails, row_basis, row_gains = self.rows.get_terms(1, tensor.device)
+        column_tails, column_basis, column_gains = self.columns.get_terms(1, tensor.device)
+        matrix = matrix * (row_tails[:, None] * (column_tails / self.scale)).sqrt()
+
+        def measure_rows(rows: Tensor) -> Tensor:
+            squares: Tensor = torch.linalg.vector_norm(rows, dim=1).square()
+            if len(column_gains):
+                squares += multiply_matrices(rows, column_basis).square() @ column_gains
+            return squares
+
+        total = measure_rows(matrix).sum()
+        if len(row_gains):
+            total += measure_rows(multiply_matrices(row_basis.T, matrix)) @ row_gains
+        return float(total.clamp(min=0))
 
 
 @dataclass(frozen=True, eq=False)
@@ -52,8 +81,15 @@ class Metric:
         return self.multiply_vector(child.parameters - parent.parameters, 0.5)
 
     def compute_delta_norm(self, parent: Weights, child: Weights) -> float:
-        # Unlike `vector_norm`, `sum` accumulates pairwise.
-        return math.sqrt(float(self.whiten_delta(parent, child).square_().sum()))
+        return self.compute_norm(from_dlpack(child.parameters) - from_dlpack(parent.parameters))
+
+    def compute_norm(self, vector: Tensor) -> float:
+        spans = self.manifest.parameter_slices
+        squares = (
+            self.tensors[spec.name].compute_squared_norm(vector[spans[spec.name]].view(spec.shape))
+            for spec in self.manifest.get_specs(TensorRole.PARAMETER)
+        )
+        return math.sqrt(sum(squares))
 
 
 def create_euclidean_metric(manifest: Manifest) -> Metric:
