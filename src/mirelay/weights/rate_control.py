@@ -6,7 +6,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from mirelay.weights.chunk_codec import EMPTY_LAYERED_CHUNK, MAX_SPARSE_MAGNITUDE, MIN_SCALE, Chunk
-from mirelay.weights.model_weights import FloatArray
+from mirelay.weights.model_weights import Array, FloatArray
 from mirelay.weights.parallel import map_in_threads
 from mirelay.weights.quantizer import MAX_RESIDUAL, Residual
 
@@ -15,6 +15,8 @@ from mirelay.weights.quantizer import MAX_RESIDUAL, Residual
 MAX_UNUSED_SHARE = 0.07
 MAX_UNUSED_BITS_PER_PARAMETER = 0.01
 MIN_STEP_RATIO = 1.00002
+# Between a chunk's step and the common one, so that a negligible update receives no bytes.
+MAX_STEP_FACTOR = 4.0
 # After this many passes the sample is evidently unrepresentative, and the search bisects.
 ESTIMATED_PASS_COUNT = 4
 # A chunk's encoded bits per value, by its entropy, as measured in journal/segment-codec.md.
@@ -37,22 +39,24 @@ def quantize_chunks(
 
 
 def _search_step(residuals: Sequence[Residual], byte_budget: int) -> list[bytes]:
-    """Encode `residuals` with the one step that fills `byte_budget`.
+    """Encode `residuals` with the common step that fills `byte_budget`.
 
-    A common step minimizes the total squared error. Only measured sizes are accepted, so the
-    estimate affects the pass count and never the budget.
+    Only measured sizes are accepted, so the estimate affects the pass count and never the budget.
     """
     element_count = sum(residual.chunk.element_count for residual in residuals)
     minimum_byte_count = sum(residual.chunk.minimum_byte_count for residual in residuals)
 
     def encode_payloads(step: float) -> list[bytes]:
-        return map_in_threads(lambda item: item.encode_layered(step), residuals, element_count)
+        items = zip(residuals, (step * factors).tolist(), strict=True)
+        return map_in_threads(lambda item: item[0].encode_layered(item[1]), items, element_count)
 
-    low, high = MIN_SCALE, 2 * MAX_RESIDUAL  # Every code is 0 at the upper bound.
     tolerance = MAX_UNUSED_SHARE * byte_budget + MAX_UNUSED_BITS_PER_PARAMETER * element_count / 8
     if byte_budget <= tolerance:
         return [EMPTY_LAYERED_CHUNK] * len(residuals)  # Without a pass over the model.
-    estimator = _SizeEstimator(residuals)
+    factors = _compute_step_factors(residuals)
+    estimator = _SizeEstimator(residuals, factors)
+    # Every code is 0 at the upper bound.
+    low, high = (bound / float(factors.min()) for bound in (MIN_SCALE, 2 * MAX_RESIDUAL))
     best, correction, pass_count = None, 1.0, 0
     while high > low * MIN_STEP_RATIO:
         step = math.sqrt(low * high)
@@ -71,10 +75,24 @@ def _search_step(residuals: Sequence[Residual], byte_budget: int) -> list[bytes]
     return best or encode_payloads(high)
 
 
+def _compute_step_factors(residuals: Sequence[Residual]) -> Array:
+    """Return each chunk's root mean square, relative to that of all chunks.
+
+    Equal steps would minimize the squared error, but a tensor with small weights has a small
+    update that matters no less (journal/bits-and-depth.md).
+    """
+    squares = [np.square(item.sampled_magnitudes, dtype=np.float64) for item in residuals]
+    if not 0 < (mean := np.concatenate(squares).mean()) < math.inf:
+        return np.ones(len(residuals))
+    factors: Array = np.sqrt([item.mean() / mean for item in squares])
+    return factors.clip(1 / MAX_STEP_FACTOR, MAX_STEP_FACTOR)
+
+
 class _SizeEstimator:
     """Predicts the encoded size from the entropy of a strided sample of each chunk."""
 
-    def __init__(self, residuals: Sequence[Residual]) -> None:
+    def __init__(self, residuals: Sequence[Residual], step_factors: Array) -> None:
+        self._edges = _CLASS_EDGES * step_factors[:, None]
         self._element_counts = np.array([item.chunk.element_count for item in residuals])
         # One sorted array serves all chunks, since non-negative floats sort like their bits.
         self._prefixes = np.arange(len(residuals), dtype=np.int64)[:, None] << 32
@@ -86,7 +104,7 @@ class _SizeEstimator:
         )
 
     def estimate_byte_count(self, step: float) -> float:
-        edges = (_CLASS_EDGES * step).astype(np.float32)
+        edges = (self._edges * step).astype(np.float32)
         counts = np.diff(np.searchsorted(self._keys, self._prefixes | edges.view(np.int32)))
         shares = counts / counts.sum(axis=1, keepdims=True).clip(min=1)
         entropies = (shares * (_CLASS_BITS - np.log2(shares + (counts == 0)))).sum(axis=1)
