@@ -9,9 +9,10 @@ from pathlib import Path
 import numpy as np
 
 from mirelay.tasks.heap import release_freed_memory
+from mirelay.weights.allocation import MAX_RECYCLED_BYTES
 from mirelay.weights.model_weights import Weights
 
-MIN_SPILL_BYTES = 64 * 1024 * 1024  # A smaller copy is not worth a write to the disk.
+MIN_SPILL_BYTES = MAX_RECYCLED_BYTES  # A smaller copy is not worth a write to the disk.
 _SPILLED_SNAPSHOT_COUNT = 2  # The base of a session, and one that the kernel has yet to free.
 
 _logger = logging.getLogger(__name__)

@@ -11,6 +11,7 @@ from torch.utils.dlpack import from_dlpack
 from mirelay.tasks.metric.metric import Metric
 from mirelay.validation.findings import Finding, ReasonCode
 from mirelay.validation.public_limits import GateLimits
+from mirelay.weights.allocation import allocate_parameters
 from mirelay.weights.manifest import TensorRole
 from mirelay.weights.model_weights import Array, FloatArray, Weights
 
@@ -19,7 +20,6 @@ ROUNDING_TOLERANCE = 0.01
 
 # The small delta of a single class has an erratic confidence.
 _SMALL_NORM_RATIO, _SMALL_PRECONDITIONED_NORM_RATIO = 0.15, 0.5
-_BLOCK_SIZE = 1 << 16  # Bounds the rounding error of a sum in float32.
 _CODEC_MARGIN = 0.95  # Encoding the result again changes its norm by a few percent.
 
 
@@ -30,11 +30,9 @@ class Delta(NamedTuple):
 
 
 def measure_delta(metric: Metric, parent: Weights, child: Weights) -> Delta:
-    values = from_dlpack(child.parameters) - from_dlpack(parent.parameters)
-    whitened = metric.multiply_vector(values, 0.5)
-    blocks = torch.split(whitened, _BLOCK_SIZE)
-    norm = math.sqrt(math.fsum(float(block @ block) for block in blocks))
-    return Delta(values.numpy(), norm)
+    values = torch.from_numpy(allocate_parameters(len(parent.parameters)))
+    torch.sub(from_dlpack(child.parameters), from_dlpack(parent.parameters), out=values)
+    return Delta(values.numpy(), metric.compute_norm(values))
 
 
 def check_public_limits(

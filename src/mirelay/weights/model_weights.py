@@ -8,6 +8,7 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
+from mirelay.weights.allocation import allocate_parameters
 from mirelay.weights.manifest import NARROW_DTYPES, Manifest, TensorRole, TensorSpec
 from mirelay.weights.parallel import get_thread_count, map_in_threads
 
@@ -92,7 +93,7 @@ class Weights:
     def allocate_child(self) -> Self:
         """Like `copy`, but the parameters are uninitialized, and the caller writes all of them."""
         buffers = {name: np.array(buffer) for name, buffer in self.buffers.items()}
-        parameters = np.empty(self.manifest.parameter_count, np.float32)
+        parameters = allocate_parameters(self.manifest.parameter_count)
         return type(self)(self.manifest, parameters, buffers, self.frozen)
 
     def compute_hash(self) -> str:
