@@ -31,7 +31,7 @@ class TensorMetric(NamedTuple):
         matrix = tensor.reshape(get_matrix_shape(tensor.shape))
         row_tails, row_basis, row_gains = self.rows.get_terms(power, tensor.device)
         column_tails, column_basis, column_gains = self.columns.get_terms(power, tensor.device)
-        result = matrix * (row_tails[:, None] * (column_tails * self.scale**-power))
+        result: Tensor = matrix * (row_tails[:, None] * (column_tails * self.scale**-power))
         if len(row_gains):
             result += multiply_matrices(
                 row_basis * row_gains, multiply_matrices(row_basis.T, result)
