@@ -64,3 +64,6 @@ class UntrainedContributor(ActorContributor):
 
     async def measure_practice_budget(self) -> None:
         pass
+
+    async def cache_next_batch(self, *arguments: object, **options: object) -> bool:
+        return False
