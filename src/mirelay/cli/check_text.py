@@ -3,7 +3,13 @@
 import click
 from rich.filesize import decimal as format_size
 
-from mirelay.cli.contributor_text import describe_pay, format_stall, format_wait, wrap_text
+from mirelay.cli.contributor_text import (
+    describe_pay,
+    describe_pay_forecast,
+    format_stall,
+    format_wait,
+    wrap_text,
+)
 from mirelay.cli.privacy_text import list_privacy_notices
 from mirelay.contributor.check.findings import Finding, Verdict
 from mirelay.contributor.check.readiness import ReadinessReport
@@ -16,12 +22,16 @@ def format_report(report: ReadinessReport) -> str:
     failed_topics = [
         item.topic.lower() for item in report.findings if item.verdict is Verdict.FAILED
     ]
-    conclusion = "This machine, link and data will do. Next: `mirelay contribute DATA`."
+    conclusion = (
+        "This machine, link and data will do. Next: `mirelay contribute DATA`, or "
+        "`mirelay service install DATA`."
+    )
     if failed_topics:
         conclusion = f"Not ready: fix {' and '.join(failed_topics)}, and check again."
     if report.practice is None:
         conclusion += " The practice turn did not run."
-    wait = f"The wait for a new ticket: {format_wait(report.wait)}. Waiting is free."
+    position = f" at position {report.position:,}" if report.position else ""
+    wait = f"Your wait{position}: {format_wait(report.wait)}. Waiting is free."
     stall = report.stall
     sections = [
         "\n".join(map(_format_finding, report.findings)),
@@ -60,6 +70,7 @@ def _list_payment_terms(report: ReadinessReport) -> list[str]:
         f"{parameters.window_ms / 1000:,g} s. If it is rejected or overturned, you lose the "
         "deposit.",
         describe_pay(report.pay, report.pay_outlook),
+        *([describe_pay_forecast(report.pay_forecast)] if report.pay_forecast else []),
         "The reward grows with the number of new examples in your turn, relative to recent turns. "
         "A small or narrow dataset earns less, and can earn 0.",
         "A turn that you stop, that goes offline, that fails its self-check or that is refused "
@@ -74,10 +85,10 @@ def _list_disclosures(report: ReadinessReport) -> list[str]:
         "or less.",
         *list_privacy_notices(report.task_name),
         "Signed messages with your account id, a random device id, the client version, hashes of "
-        "weights, your progress, and whether you can take a turn. Your turns and "
-        "credits are public. The operator also sees your IP address, and "
-        "the versions of Python and of its HTTP library. Each turn sends random bytes to measure "
-        "the upload.",
+        "weights, your progress, and whether you can take a turn. Your turns, their rounded "
+        "numbers of examples, and your credits are public. The operator also sees your IP "
+        "address, and the versions of Python and of its HTTP library. Each turn sends random "
+        "bytes to measure the upload.",
         "Never a file, thumbnail, label, file name or metadata. This check sent only requests "
         "for public data and for your balance, and random bytes to measure the upload.",
     ]

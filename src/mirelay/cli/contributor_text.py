@@ -5,6 +5,7 @@ import sys
 import textwrap
 
 from mirelay.contributor.account import AccountStatus
+from mirelay.contributor.pay_forecast import PayForecast
 from mirelay.contributor.terms import (
     describe_closure,
     describe_missing_deposit,
@@ -90,6 +91,17 @@ def describe_pay(pay: PaySummary, outlook: PayOutlook | None) -> str:
     return f"{text} {describe_pay_outlook(outlook)}" if outlook else text
 
 
+def describe_pay_forecast(forecast: PayForecast) -> str:
+    text = (
+        f"A turn with {forecast.examples_per_turn:,} of your examples will probably earn "
+        f"{forecast.low_reward:,} to {forecast.high_reward:,} credits, and "
+        f"{forecast.mean_reward:,} on average, judging by recent turns."
+    )
+    if forecast.turn_count > 1:
+        text += f" At its last scan, your data sufficed for {forecast.turn_count:,} such turns."
+    return text
+
+
 def format_status(status: AccountStatus) -> str:
     """The summary is last, because the receipts fill more than a screen."""
     account, deposit = status.account, status.parameters.deposit
@@ -114,6 +126,8 @@ def format_status(status: AccountStatus) -> str:
         return "\n".join([*lines, describe_closure(status.close_reason)])
     if status.pay is not None:
         lines.append(wrap_text(describe_pay(status.pay, status.pay_outlook), "Pay:     ", " " * 9))
+    if forecast := status.pay_forecast:
+        lines.append(wrap_text(describe_pay_forecast(forecast), " " * 9, " " * 9))
     if status.evaluation is not None:
         lines.append(f"Model:   {describe_evaluation(status.evaluation)}")
     if status.parameters.min_client_version > CLIENT_VERSION:

@@ -8,6 +8,7 @@ from mirelay.client.base_client import DEFAULT_TIMEOUT_S
 from mirelay.client.confirmed_reads import confirm_current_view
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.overviews import fetch_conclusive_overview
+from mirelay.contributor.pay_forecast import PayForecast, forecast_pay, load_collection_size
 from mirelay.contributor.pending_requests import PendingRequest
 from mirelay.contributor.redemption import redeem_voucher
 from mirelay.contributor.state import StateDirectory, StateFile
@@ -46,6 +47,7 @@ class AccountStatus(Message, frozen=True):
     pay_outlook: PayOutlook | None = None
     position: QueuePosition | None = None  # None without a ticket or a leader, like the wait.
     wait: WaitEstimate | None = None
+    pay_forecast: PayForecast | None = None
 
 
 class _PendingWithdrawal(StateFile, frozen=True):
@@ -106,6 +108,7 @@ async def _fetch_status(
     open_turn_ids = {receipt.turn_id for receipt in receipts if not receipt.is_final}
     undone_turn_ids = overview.ledger.undone_turn_ids if overview.ledger else ()
     page = await client.get_account_page(account_id) if account.ticket else None
+    pay, size = (await client.get_network_page()).pay, load_collection_size(directory)
     return AccountStatus(
         network_name=genesis.name,
         network_id=client.network_id,
@@ -121,7 +124,8 @@ async def _fetch_status(
         receipts=receipts[::-1],
         undone_turn_ids=tuple(sorted(open_turn_ids.intersection(undone_turn_ids))),
         stall=overview.stall,
-        pay=(await client.get_network_page()).pay,
+        pay=pay,
+        pay_forecast=forecast_pay(pay.recent_rewards, size, status.parameters.max_reward),
         pay_outlook=status.pay,
         position=page.position if page else None,
         wait=page.wait if page else None,

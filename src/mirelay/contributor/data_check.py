@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 
 from mirelay.contributor.examples import UsedExamples
+from mirelay.contributor.pay_forecast import save_collection_size
 from mirelay.contributor.selections import load_selection
 from mirelay.contributor.state import StateDirectory
 from mirelay.protocol.network import TaskSpecification
@@ -54,6 +55,7 @@ def _check_data(
         used_ids, pending_ids = examples.ids, examples.read_latest_ids()
         copied_ids = trainer.pack_copied_ids(used_ids, pending_ids, directory.signatures_path)
         trainer.select_examples(used_ids, np.frombuffer(copied_ids, "<u8"))
+        save_collection_size(directory, len(trainer.indices))
     except (ValueError, OSError, ImportError, MemoryError) as error:
         error_path.write_bytes(os.fsencode(str(error) or type(error).__name__))
 

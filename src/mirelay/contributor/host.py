@@ -10,6 +10,8 @@ import time
 from collections.abc import Awaitable, Callable
 from typing import Any
 
+from msgspec import UNSET
+
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.frozen_blobs import fetch_frozen_blobs
 from mirelay.client.network_client import NetworkClient
@@ -20,6 +22,7 @@ from mirelay.contributor.check.resources import require_resources
 from mirelay.contributor.core import ContributorCore
 from mirelay.contributor.effect_runner import EffectRunner
 from mirelay.contributor.pacing import TurnBudget
+from mirelay.contributor.pay_forecast import round_example_count
 from mirelay.contributor.selections import read_review_stamps
 from mirelay.contributor.state import Device
 from mirelay.contributor.submission import EncodedTurn, load_encoded_turn, save_encoded_turn
@@ -207,12 +210,14 @@ class Contributor(Worker):
 
     async def submit_result(self, turn: Turn, result: EncodedTurn) -> None:
         await self.reject_excluded_examples(result.example_ids)
+        example_count = len(result.example_ids) // 8
         request = SubmitTurn(
             turn.turn_id,
             turn.parent_version,
             result.parent_hash,
             result.references,
             result.weights_hash,
+            round_example_count(example_count) or UNSET,
         )
         await self.client.submit_request(self.key, request)
 

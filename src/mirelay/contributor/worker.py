@@ -21,10 +21,11 @@ from mirelay.contributor.data_stamps import read_data_stamps
 from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.following import Follower
 from mirelay.contributor.pacing import TurnBudget
+from mirelay.contributor.pay_forecast import save_collection_size
 from mirelay.contributor.selections import load_selection, read_review_stamps
 from mirelay.contributor.state import Device
 from mirelay.contributor.submission import SelfCheckError
-from mirelay.contributor.work import TurnTerms, WorkOptions, fetch_terms
+from mirelay.contributor.work import InsufficientDataError, TurnTerms, WorkOptions, fetch_terms
 from mirelay.protocol.network import TaskSpecification
 from mirelay.protocol.records import Turn
 from mirelay.protocol.types import T
@@ -217,13 +218,18 @@ class Worker:
                     path,
                 )
             ids = np.frombuffer(self._copied_ids, "<u8")
-            await self.run_computation(
-                lambda: self.trainer.select_examples(
-                    *read_id_arrays(),
-                    ids,
-                    released_id_arrays=self.used_examples.read_released_id_arrays(),
+            try:
+                await self.run_computation(
+                    lambda: self.trainer.select_examples(
+                        *read_id_arrays(),
+                        ids,
+                        released_id_arrays=self.used_examples.read_released_id_arrays(),
+                    )
                 )
-            )
+            except InsufficientDataError:
+                save_collection_size(self.device.directory, 0)
+                raise
+            save_collection_size(self.device.directory, len(self.trainer.indices))
             self._selected_revision = revision
 
     def create_trainer(self, task: TaskSpecification, task_file: Path | None) -> Trainer:

@@ -4,6 +4,8 @@ import bisect
 import itertools
 from collections.abc import Sequence
 
+from msgspec import UNSET
+
 from mirelay.ledger.overview import list_newest_turns
 from mirelay.ledger.rules.sponsorship import count_remaining_deposits
 from mirelay.ledger.state import LedgerState
@@ -14,6 +16,8 @@ from mirelay.protocol.network import Role
 from mirelay.protocol.receipts import create_turn_receipt
 from mirelay.protocol.records import Revert, Version
 from mirelay.protocol.tokens import Invite, encode_invite
+
+_RECENT_REWARD_COUNT = 64
 
 
 def create_invite(state: LedgerState, ca_pem: str) -> Invite:
@@ -41,7 +45,14 @@ def create_network_page(state: LedgerState, ca_pem: str) -> pages.NetworkPage:
 
 
 def _summarize_pay(state: LedgerState) -> pages.PaySummary:
-    settlements = [turn.settlement for turn in list_newest_turns(state) if turn.settlement]
+    turns = list_newest_turns(state)
+    recent_rewards = (
+        pages.TurnReward(turn.submission.example_count, turn.reward or 0)
+        for turn in turns
+        if turn.submission and turn.submission.example_count is not UNSET
+        if turn.audit or turn.refusal
+    )
+    settlements = [turn.settlement for turn in turns if turn.settlement]
     rewards = [item.reward for item in settlements if item.reward]
     forfeits = [item.forfeited for item in settlements if item.outcome.is_forfeiture]
     return pages.PaySummary(
@@ -50,6 +61,7 @@ def _summarize_pay(state: LedgerState) -> pages.PaySummary:
         rewards=sum(rewards),
         forfeit_count=len(forfeits),
         forfeits=sum(forfeits),
+        recent_rewards=tuple(itertools.islice(recent_rewards, _RECENT_REWARD_COUNT)),
     )
 
 

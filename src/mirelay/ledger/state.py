@@ -463,7 +463,9 @@ class LedgerState(Struct, kw_only=True):
 
     def _submit_turn(self, event: events.TurnSubmitted) -> None:
         previous_id, self._last_submitted_id = self._last_submitted_id, event.turn_id
-        submission = Submission(event.segments, event.weights_hash, self.time_ms, previous_id)
+        submission = Submission(
+            event.segments, event.weights_hash, self.time_ms, previous_id, event.example_count
+        )
         self._advance_turn(event.turn_id, event, submission=submission)
 
     def _defer_turn(self, event: events.TurnDeferred) -> None:

@@ -77,6 +77,7 @@ class SubmitTurn(_Request, frozen=True, tag="submit_turn"):
     parent_hash: Hash  # A restored ledger reuses version numbers.
     segments: Annotated[tuple[BlobReference, ...], Meta(min_length=1, max_length=MAX_SEGMENT_COUNT)]
     weights_hash: Hash
+    example_count: Positive | msgspec.UnsetType = msgspec.UNSET  # Unverified. Only for forecasts.
 
 
 class WithdrawalCause(StrEnum):

@@ -172,6 +172,7 @@ class TurnSubmitted(Message, frozen=True, tag="turn_submitted"):
     turn_id: int
     segments: tuple[BlobReference, ...]
     weights_hash: str
+    example_count: int | UnsetType = UNSET
 
 
 class VersionAccepted(ExplainedEvent, frozen=True, tag="version_accepted"):

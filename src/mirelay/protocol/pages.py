@@ -10,6 +10,11 @@ SHORT_ID_LENGTH = 8
 ROWS_PER_PAGE = 25
 
 
+class TurnReward(Message, frozen=True):
+    example_count: int
+    reward: int  # 0 for a refused turn.
+
+
 class PaySummary(Message, frozen=True):
     """Totals over the settlements of the recent turns."""
 
@@ -18,6 +23,7 @@ class PaySummary(Message, frozen=True):
     rewards: int
     forfeit_count: int
     forfeits: int
+    recent_rewards: tuple[TurnReward, ...] = ()  # Newest first. It includes unsettled turns.
 
 
 class Exclusion(Message, frozen=True):

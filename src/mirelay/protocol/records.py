@@ -56,6 +56,7 @@ class Submission(Message, frozen=True):
     weights_hash: str
     time_ms: int
     previous_turn_id: int | None = None  # Of the previous submission. Turns submit in any order.
+    example_count: int | UnsetType = UNSET  # As its author reports it. No rule depends on it.
 
 
 class Suspicion(Message, frozen=True):

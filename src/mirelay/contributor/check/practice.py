@@ -2,6 +2,7 @@
 
 import time
 
+from mirelay.contributor.pay_forecast import save_collection_size
 from mirelay.contributor.submission import WRONG_LABELS_WARNING, SelfCheckError
 from mirelay.contributor.worker import Worker
 from mirelay.protocol.types import Message
@@ -52,12 +53,15 @@ class PracticeTurn(Worker):
                 message = f"{message} {WRONG_LABELS_WARNING}"
         except SelfCheckError as error:
             has_passed, message = False, str(error)
+        unused_count, turn_size = len(trainer.indices), trainer.session.used_example_count
+        limit = turn_size if turn_size < unused_count else None
+        save_collection_size(self.device.directory, unused_count, limit)
         return PracticeResult(
             has_passed=has_passed,
             message=message,
             version=head.version,
-            unused_example_count=len(trainer.indices),
-            examples_per_turn=trainer.session.used_example_count,
+            unused_example_count=unused_count,
+            examples_per_turn=turn_size,
             step_count=self.step_count,
             full_step_count=min(trainer.limits.step_count, budget.max_step_count),
             training_s=training_s,

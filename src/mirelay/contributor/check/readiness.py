@@ -11,6 +11,7 @@ from mirelay.contributor.check.resources import (
     measure_available_disk_bytes,
     measure_peak_memory_bytes,
 )
+from mirelay.contributor.pay_forecast import CollectionSize, PayForecast, forecast_pay
 from mirelay.contributor.requirements import Limits, Requirements, fetch_link_requirements
 from mirelay.contributor.state import Device
 from mirelay.contributor.work import InsufficientDataError, WorkOptions
@@ -27,13 +28,15 @@ class ReadinessReport(Message, frozen=True):
     has_passed: bool
     findings: tuple[Finding, ...]
     practice: PracticeResult | None  # None if a finding ruled the practice turn out.
-    wait: WaitEstimate  # For a new ticket.
+    wait: WaitEstimate  # For the account's ticket, or else for a new one, like `position`.
     stall: Stall | None  # Of the network, so it does not affect `has_passed`.
     task_name: str
     turn_bytes: int
     parameters: Parameters
     pay: PaySummary
     pay_outlook: PayOutlook | None = None
+    pay_forecast: PayForecast | None = None
+    position: int | None = None  # It starts at 1. None without a leader.
 
 
 class ReadinessCheck:
@@ -75,16 +78,26 @@ class ReadinessCheck:
             findings.assess_credits(account, parameters),
         ]
         overview = await fetch_conclusive_overview(client)
+        wait, scheduler = overview.wait, overview.scheduler
+        position = scheduler.online_ticket_count + 1 if scheduler else None
+        page = await client.get_account_page(account.account_id) if account.ticket else None
+        if page and page.position and page.wait:
+            position, wait = page.position.senior_count + 1, page.wait
+        pay, size = (await client.get_network_page()).pay, CollectionSize()
+        if result := self._result:
+            size = CollectionSize(result.unused_example_count, result.examples_per_turn)
         return ReadinessReport(
             has_passed=all(item.verdict is not Verdict.FAILED for item in all_findings),
             findings=tuple(all_findings),
             practice=self._result,
-            wait=overview.wait,
+            wait=wait,
+            position=position,
             stall=overview.stall,
             task_name=(await client.get_genesis()).task.name,
             turn_bytes=link_requirements.turn_bytes,
             parameters=parameters,
-            pay=(await client.get_network_page()).pay,
+            pay=pay,
+            pay_forecast=forecast_pay(pay.recent_rewards, size, parameters.max_reward),
             pay_outlook=(await client.get_status()).pay,
         )
 

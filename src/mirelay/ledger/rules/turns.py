@@ -53,7 +53,9 @@ def submit_turn(state: LedgerState, account_id: str, request: commands.SubmitTur
         )
     return [
         events.RoleChanged(turn.turn_id, "holder", request.parent_version),
-        events.TurnSubmitted(turn.turn_id, request.segments, request.weights_hash),
+        events.TurnSubmitted(
+            turn.turn_id, request.segments, request.weights_hash, request.example_count
+        ),
     ]
 
 

@@ -38,7 +38,7 @@ function createClassList(classNames) {
 }
 
 function createTask({ task_name, task_options_json }, { parameters, version }) {
-  const { class_names, ...options } = JSON.parse(task_options_json);
+  const { class_names, separators, ...options } = JSON.parse(task_options_json);
   if (options.backbone?.name) options.backbone = options.backbone.name;
   const description = TASK_DESCRIPTIONS.get(task_name) ?? "a model that the operator's own code defines";
   const settings = Object.entries(options).map(([name, value]) => `${name}=${JSON.stringify(value)}`);
