@@ -52,6 +52,7 @@ list the open ones. [Fault schedules](fault-schedules.md) describes what the sim
 - [The queue](queue.md): seniority, the draw, and the abuses of free calls.
 - [The roofline](handoff-roofline.md): the limits of a handoff, and the instrument that measures it.
 - [The pipeline](pipeline.md): each stage's gain, and the choice of the standby policy.
+- [Bits and depth](bits-and-depth.md), [the arithmetic of a handoff](serial-arithmetic.md): what short intervals cost.
 - [The segment codec](segment-codec.md): bit-exact lossy deltas, their size and their speed.
 - [The stream plan](stream-plan.md): when to send how many bits.
 - [Streaming](streaming.md): encoding during training within 5 GB of memory.
