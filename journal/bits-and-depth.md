@@ -3,7 +3,7 @@
 A version every 4 s leaves about 0.8 to 1 bit per parameter at 25M trained parameters. It may cost one accuracy point against depth 4 with 2.25 bits.
 
 **Decision: keep the scalar codec and its format, and scale each chunk's step by its update. Use at least 0.6 bits, every byte that the interval affords, and a depth of at most 5.**
-At width 384, 0.8 bits then still cost 1.1 points, which misses the limit.
+**That misses the limit:** at depth 4, 0.8 bits still cost 1.1 points at width 384, and 1.8 at width 1,024.
 
 ## Method
 
@@ -34,6 +34,20 @@ Depth 8 is a ninth of these chains, so longer ones may lose less. The product al
 
 The factored codec was only simulated, in commit 9ba70178: an exact SVD, ranks allocated by gain per bit, a quantized left factor, and a right factor that is
 refitted and then quantized, both at a nominal 2.6 bits. Only that precision was tried. It lost on every seed, so no byte format was built.
+
+## Width 1,024
+
+The same chains with the top two blocks of DINOv2-large (25M), at 56 pixels, with seed 11 only. All rows but the first have [clipped updates](serial-arithmetic.md#clipping).
+
+| Steps | Bits | Depth | Accuracy (loss) | Mean steered rate |
+|---|---|---|---|---|
+| One | 2.25 | 4 | 60.5 (1.464) | 5.0 |
+| Proportional | 2.25 | 4 | 60.6 (1.455) | 4.9 |
+| Proportional | 0.8 | 4 | 58.7 (1.524) | 6.1 |
+| Proportional | 0.4 | 4 | 55.6 (1.628) | 7.7 |
+| Proportional | 0.8 | 8 | **45.7** (2.021) | 7.0 |
+
+Few bits and a deep pipeline compound. Steering raised the rate in the worst chain, where it should have lowered it. The cause was not isolated.
 
 ## Errors of one delta
 

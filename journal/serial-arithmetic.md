@@ -35,4 +35,5 @@ The chains are those of [bits and depth](bits-and-depth.md), at width 384, 2.25 
 | 32 clipped | 58.2 (1.442); 60.7 (1.403); 58.5 (1.446) |
 | 128 clipped, and the others dropped | 59.0 (1.437) |
 
-The loss ties, and the accuracy may be half a point lower. So matrices up to width 512, where the iterations are cheap, keep them. Chat and speech were not run with clipping.
+The loss ties, and the accuracy may be half a point lower. So matrices up to width 512, where the iterations are cheap, keep them.
+At width 1,024, the product reached 60.6 (1.455), against 60.5 (1.464) with the iterations and one quantization step. Chat and speech were not run with clipping.
