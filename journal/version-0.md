@@ -21,3 +21,24 @@ So a classifier gets only its output layer, and chat and speech are trained. The
 - With more than 4,096 examples, the other layers are trained too, as before. That threshold is a guess: only 1,024 examples were measured.
 - Training stops after two epochs by default. Without that limit, Whisper-Tiny's secret loss still fell after seven, and I stopped the run after 10 minutes.
   That run used the reported speech data, and only its duration prompted the limit. The chains above had no such limit.
+
+## A fitted head under a fixed rate (F1490)
+
+The small run of `scenarios/real/fine-tuning.toml` refused 10 of 10 honest turns. We first suspected a flaky gate. That was wrong: the
+failure was repeatable, and the turns were harmful. The built-in presets use Muon at a fixed 0.002, tuned for a version 0 that the same recipe trained.
+Version 0 had become a head fitted on frozen features, which such steps destroy. One run each, from a random checkpoint and a test loss of 1.87:
+
+| Version 0; recipe | Refused | Test loss after four versions |
+|---|---|---|
+| Fitted head; default Muon at 0.002 | 10 of 10 | No version |
+| Fitted head; Muon at 0.01 | 10 of 10 | No version |
+| Fitted head; Muon at 0.001 | 6 of 10 | 2.75 |
+| Fitted head; Muon at 0.0001 | 0 of 4 | 1.89 |
+| Fitted head; AdamW at the rate searched before the fit | 10 of 10 | No version |
+| **Trained by the recipe;** default Muon | 0 of 4 | Not recorded |
+
+The head is now fitted only for a preconditioned recipe, whose rate is measured on version 0 and then steered. Every other recipe trains
+version 0 itself, as in the last release. Searching a rate after the fit would also have replaced rates that tasks have tuned.
+
+The third row shows a weakness that remains (F1491): with a rate far too high, the gate accepted four turns that raised the test loss by 47%.
+The likely cause is that each refusal widens its limits; we did not isolate it.

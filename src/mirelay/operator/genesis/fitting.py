@@ -93,7 +93,9 @@ class ModelFitter:
         indices, metric = self._create_generator().permutation(len(training_data)), None
         indices = indices[: int(self._training_share * len(indices))]
         trainer = InitialTrainer(runner, recipe, training_data, secret_data)
-        if is_pretrained and (head_name := find_head(runner, weights, training_data)):
+        # A fitted head tolerates only a rate that is measured on it (journal/version-0.md).
+        fits_head = is_pretrained and recipe.is_preconditioned
+        if fits_head and (head_name := find_head(runner, weights, training_data)):
             sample = indices[:_MAX_HEAD_EXAMPLE_COUNT]
             weights, summary = self._run_training_phase(
                 "Fitting the output layer",

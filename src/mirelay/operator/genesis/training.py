@@ -47,7 +47,7 @@ class InitialTrainer:
             head_name,
             compute_features(*arguments, self.training_data, indices),
             compute_features(*arguments, self.secret_data, self._sample_secret_indices()),
-            _NEW_HEAD_SCALE if self.recipe.is_preconditioned else 1.0,
+            _NEW_HEAD_SCALE,
         )
         quality, elapsed_s = self._evaluate_quickly(weights), time.monotonic() - start_time
         return weights, TrainingSummary(quality, len(indices), 1.0, elapsed_s, is_converged=True)
