@@ -47,7 +47,11 @@ The same chains with the top two blocks of DINOv2-large (25M), at 56 pixels, wit
 | Proportional | 0.4 | 4 | 55.6 (1.628) | 7.7 |
 | Proportional | 0.8 | 8 | **45.7** (2.021) | 7.0 |
 | One | 0.8 | 4 | 59.1 (1.537) | 6.5 |
+| Proportional | 0.95 | 3 | 60.2 (1.479) | 6.1 |
+| Proportional | 0.95 | 4 | 59.0 (1.507) | 5.9 |
+| Proportional | 0.95 | 5 | 59.8 (1.510) | 5.9 |
 
+At this width, proportional steps are within noise of one step.
 Few bits and a deep pipeline compound. Steering raised the rate in the worst chain, where it should have lowered it. The cause was not isolated.
 
 ## Errors of one delta
