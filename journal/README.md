@@ -68,6 +68,7 @@ list the open ones. [Fault schedules](fault-schedules.md) describes what the sim
 - [The metric](metric.md): covariances for any model, their size, and what they reveal.
 - [The steering protocol](steering-protocol.md): how the rate, the metric and the limits reach each turn.
 - [The score](pay-score.md) and [the reward](pay-formula.md): pay in standard errors, and its suspension.
+- [Pay and exports on a plateau](plateau-pay.md): why SGD turns earn little, and a longer export window.
 - [Against pooled training](pooled-comparison.md): four real tasks, and attacks on the gate.
 - [Undo](undo.md): subtracting one turn, and when the parent is restored instead.
 - [The validation rule](validation-rule.md): cached outputs against the repaired slope test.
