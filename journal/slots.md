@@ -88,6 +88,6 @@ And a slot lasts half as long again until four have failed within eight versions
 | Honest turns refused; overtaken | 4; 0 of 205 | 6; 4 of 212 |
 
 **276 of 484 uploads were wasted.** The ordinary 15% of failures already start slots early, and each further upload reveals a little more to the operator (F1106). A threshold
-that ordinary failures do not reach [came later](derived-parameters.md).
+that ordinary failures do not reach was not tried.
 
 `classification.toml`, with its own version 0, ended at 58.0% against 75.0% pooled. It paid 2,353 people an hour with a progress efficiency of 3.70. The baseline had 57.9%, 2,346 and 3.37.

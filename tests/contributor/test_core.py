@@ -115,14 +115,6 @@ def test_ready_member_continues_to_train_only_with_short_steps(step_ms, expected
     assert (len(device.step_versions), device.create_presence().progress) == (expected_count, 1)
 
 
-@pytest.mark.parametrize(("position", "expected_count"), [(0, 159), (1, 240)])
-def test_next_member_starts_no_optional_step(position, expected_count):
-    device = Device()
-    device.receive_reply(QueueState.ASSIGNED, turn=TURN, position=position)
-    device.run_effects(240_000)
-    assert (len(device.step_versions), device.create_presence().progress) == (expected_count, 1)
-
-
 @pytest.mark.parametrize(("bytes_per_s", "expected"), [(1e6, 0.66), (1e4, MIN_BYTE_SHARE)])
 def test_slow_uplink_sends_the_bytes_that_arrive_in_time(bytes_per_s, expected):
     device = Device(max_step_count=10, uplink_bytes_per_s=bytes_per_s)
@@ -271,10 +263,8 @@ def test_frozen_layers_are_computed_between_the_draw_and_the_turn():
     assert device.core.create_presence("device", 1).weights_hash is None
 
     device.receive_reply(QueueState.CALLED, 1)
-    device.run_effects()
-    assert device.core.create_presence("device", 2).weights_hash is None
-    device.finish_effect(effects.FillCache, False)
-    device.run_effects()
-    assert device.core.create_presence("device", 3).weights_hash == "hash"
+    device.run_effects()  # The running batch delays neither the download nor the announcement.
+    assert device.core.create_presence("device", 2).weights_hash == "hash"
     device.receive_head(1)
+    device.finish_effect(effects.FillCache, True)
     assert device.find_effect(effects.FillCache) is None

@@ -42,9 +42,8 @@ def test_each_empty_slot_doubles_the_members_that_may_submit():
     for expected, duration_ms in [
         ("snnnnnnn", 1000),
         ("spnnnnnn", 500),
-        ("ssnnnnnn", 500),
         ("ssppnnnn", 500),
-        ("ssssnnnn", 500),
+        ("sspppppp", 500),
         ("sssspppp", 500),
         ("ssssssss", 500),
     ]:
@@ -54,16 +53,14 @@ def test_each_empty_slot_doubles_the_members_that_may_submit():
         pipeline.advance_time(100)
 
 
-@pytest.mark.parametrize("failure_count", [2, 3])
-def test_next_member_prepares_early_only_after_three_recent_failures(failure_count):
-    pipeline = Pipeline(14, pipeline_depth=14)
-    pipeline.set_ready(*range(14))
-    for turn in pipeline.turns[:failure_count]:
-        pipeline.advance_time(100)
-        pipeline.apply_request(turn.account_id, commands.WithdrawTurn(turn.turn_id))
-    for version, turn in enumerate(pipeline.turns[failure_count:][:9]):
+def test_next_member_prepares_early_only_after_a_recent_failure():
+    pipeline = Pipeline(12, pipeline_depth=12)
+    pipeline.set_ready(*range(12))
+    first, *others = pipeline.turns
+    pipeline.apply_request(first.account_id, commands.WithdrawTurn(first.turn_id))
+    for version, turn in enumerate(others[:9]):
         pipeline.advance_time(700)
-        assert ("p" in pipeline.format_slots()) == (failure_count == 3 and version < 8)
+        assert ("p" in pipeline.format_slots()) == (version < 8)
         pipeline.accept_turn(turn)
 
 

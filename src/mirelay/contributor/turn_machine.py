@@ -55,7 +55,6 @@ class TurnMachine:
         self._running = running
         self._is_stopping = False
         self._is_trained = False
-        self._is_next = False  # No ready member is ahead, so a step in flight would delay the slot.
         self._base_version: int | None = None  # On which the session started or was last rebased.
         self._trained_version: int | None = None  # The base of the last step.
         self._step_start_ms = self._slot_start_ms = 0.0
@@ -101,7 +100,7 @@ class TurnMachine:
         has_new_head = turn != self.turn
         if has_new_head or self.slot is SlotState.NONE:
             self._slot_start_ms = now_ms
-        self.turn, self.slot, self._is_next = turn, reply.slot, reply.position == 0
+        self.turn, self.slot = turn, reply.slot
         if has_new_head:
             self._running.cancel_effects(
                 effects.LoadResult, effects.UploadResult, effects.SubmitResult
@@ -184,9 +183,7 @@ class TurnMachine:
         if not self._is_trained:
             should_train = True
         elif self.slot is SlotState.NONE:
-            should_train = pacer.should_train_while_ready and not (
-                self._is_stopping or self._is_next
-            )
+            should_train = pacer.should_train_while_ready and not self._is_stopping
         elif self._base_version != head_version:
             should_train = False
         else:

@@ -23,8 +23,7 @@ _RECENT_VERSION_COUNT = 8
 # Slow devices need more time, and so would stallers. Frequent failures therefore end the extension.
 _EXTENSION_SHARE, _FREQUENT_FAILURE_COUNT = 1 / 2, 4
 _MIN_SUBMISSION_SHARE = 1 / 4  # Of a slot. It remains after the earlier slots have ended.
-# Each recent failure beyond the ordinary ones halves the time between the starts of two slots.
-_ORDINARY_FAILURE_COUNT, _MAX_SPACING_DIVISOR = 2, 8
+_MAX_SPACING_DIVISOR = 8  # Each recent failure halves the time between the starts of two slots.
 
 
 @dataclass(slots=True)
@@ -189,9 +188,7 @@ class SlotTable:
             if member.is_ready and turn_id not in start_times_ms
         ]
         turn_ids.sort(key=self.has_missed_slot)
-        divisor = min(
-            2 ** max(self.failure_count - _ORDINARY_FAILURE_COUNT, 0), _MAX_SPACING_DIVISOR
-        )
+        divisor = min(2**self.failure_count, _MAX_SPACING_DIVISOR)
         latest_start_ms = time_ms - self._state.parameters.slot_ms / divisor
         while turn_ids and all(item <= latest_start_ms for item in self._list_exclusive_starts()):
             count = max(len(start_times_ms), 1)
