@@ -13,9 +13,3 @@ Its 32 steps limit a turn, so in the first row part of each large collection sta
 
 | Examples per turn | Test accuracy, seeds 1-3 | Credits per 3,000 examples | Credits per other turn | Turns not accepted |
 |---|---|---|---|---|
-| 3000 | 57.5, 57.8, 58.2 | 54, 39, 81 | 20.2, 15.0, 18.4 | 1 |
-| 750 | 61.3, 61.3, 60.7 | 152, 182, 145 | 13.3, 15.0, 16.4 | 0 |
-| 250 | 60.5, 60.2, 61.3 | 240, 227, 165 | 11.3, 14.9, 17.6 | 3 |
-
-Over the 453 forecast turns of those chains, 85% of rewards were in the predicted range, whose mean width was 45.
-The mean prediction was 20.2 and the mean reward 16.2. The mean absolute error was 10.9, against 13.2 for the mean of recent turns.
