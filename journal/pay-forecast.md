@@ -9,7 +9,24 @@ These constants were not tuned. A fixed curve of pay against size was rejected u
 ## Spreading
 
 `benchmarks/offline_chain/pooled-tokens.toml` ran 44 CIFAR-100 collections of 104 to 461 photos, and two of 3,000 in one, 4 or 12 turns each.
-Its 32 steps limit a turn, so in the first row part of each large collection stays unused.
+It was not checked whether the limit of steps left examples unused in the first row. The last row includes two ordinary collections of 250.
 
 | Examples per turn | Test accuracy, seeds 1-3 | Credits per 3,000 examples | Credits per other turn | Turns not accepted |
 |---|---|---|---|---|
+| 3000 | 57.5, 57.8, 58.2 | 54, 39, 81 | 20.2, 15.0, 18.4 | 1 |
+| 750 | 61.3, 61.3, 60.7 | 152, 182, 145 | 13.3, 15.0, 16.4 | 0 |
+| 250 | 60.5, 60.2, 61.3 | 240, 227, 165 | 11.3, 14.9, 17.6 | 3 |
+
+Over the 453 forecast turns of those chains, 85% of rewards were in the predicted range, whose mean width was 45.
+The mean prediction was 20.2 and the mean reward 16.2. The mean absolute error was 10.9, against 13.2 for the mean of recent turns.
+This replay counted a turn of 3,000 as 2,048 examples.
+
+Four turns gave about 3 points more accuracy than one, and 2.8 times the pay. Twelve gave no further accuracy. The client already takes further turns
+with the examples that did not fit. It has no limit of its own on a turn's examples, so a network with long turns still loses this gain.
+
+## Real turns
+
+A run with 12 contributors online, one replica and one validator in one process, and 128 to 3,072 synthetic images per turn, completed 200 of 200 turns.
+Of 184 rewards with a forecast, 164 were in its range. The mean prediction was 20.2, and the mean reward 18.5.
+Of 197 waits with an estimate, from the client's start to its first step, 93 were in its range and 104 longer.
+The median wait was 20.4 s, and the median range 0.0 to 20.4 s.
