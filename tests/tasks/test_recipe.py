@@ -263,7 +263,7 @@ def test_photo_classifier_reads_a_collection_of_100_at_most_twice(preset, is_pre
 
 def test_export_averages_more_versions_as_the_chain_grows():
     recipe = RecipeSettings(optimizer="task")
-    assert [recipe.count_export_versions(version) for version in (0, 16, 50_000)] == [4, 8, 32]
+    assert [recipe.count_export_versions(version) for version in (0, 16, 50_000)] == [4, 12, 32]
 
 
 def test_rate_warms_up_in_each_turn_and_stays_useful_in_a_long_chain():

@@ -98,7 +98,7 @@ class RecipeSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw
     def count_export_versions(self, head_version: int) -> int:
         """Return how many of the latest versions the exported model averages."""
         # Early versions improve so fast that a long mean would lag behind them.
-        return min(self.export_version_count, 4 + head_version // 4)
+        return min(self.export_version_count, 4 + head_version // 2)
 
     def compute_rate_factor(self, step_index: int, version: int) -> float:
         """Return the share of `learning_rate` for a session's step, on top of `version`."""
