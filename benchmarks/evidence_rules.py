@@ -1,6 +1,6 @@
 """Measures weaker evidence rules against a forger who optimizes for each of them.
 
-journal/bug-F67-ordinary-backdoor.md has the results. Run with OMP_NUM_THREADS=1.
+journal/bugs/F67-ordinary-backdoor.md has the results. Run with OMP_NUM_THREADS=1.
 """
 
 import functools

@@ -6,7 +6,7 @@ describes the code of its time. [docs/](../docs) describes the present, and has 
 
 ## Bugs
 
-Each `bug-*.md` file has one bug, or a few related ones: who found it, how it showed, its cause, the fix, what failed on the way, the cost, and its test.
+Each file in [bugs/](bugs) has one bug, or a few related ones: who found it, how it showed, its cause, the fix, what failed on the way, the cost, and its test.
 Numbers below 200 were found in commit 6b06b76, and the others during or after their fixes. `U` numbers were found in 2ed6c393, and those from 1001 after it. The [known issues](../docs/known-issues.md)
 list the open ones. [Fault schedules](fault-schedules.md) describes what the simulators had missed, and [the final runs](final-runs.md) has each long test's results.
 [Suspected bugs](suspected-bugs.md) has the outcome of each suspicion, contradiction in the manual and weakened check.

@@ -23,7 +23,7 @@ Compared by reasoning. The simulator tests the one that was chosen.
 ever. A follower that hears it appends entries through N without the blob. It cannot lead with that gap,
 since any leader has the committed release. The statement never permits a deletion, and expires when the
 follower's own ledger reaches N, so a wrong one ends in an ordinary repair. Archiving uses the same path.
-After a disaster recovery it can be false, so [a leader change limits it](bug-F643-foreign-release.md).
+After a disaster recovery it can be false, so [a leader change limits it](bugs/F643-foreign-release.md).
 
 ## What a simpler version gets wrong
 

@@ -105,6 +105,6 @@ paid. Loaded by transformers alone, the loss on 128 test conversations was 4.583
 
 What went wrong:
 
-- `init` refused both networks with the real Whisper-Tiny ([F1060](bug-F1060-whisper-calibration.md)).
+- `init` refused both networks with the real Whisper-Tiny ([F1060](bugs/F1060-whisper-calibration.md)).
 - Its check of the secret data decoded 1,024 recordings for minutes, and discarded the word error rate. Only the training of version 0 computes that now.
 - While other processes shared their cores, two runs of `init` stayed at 0% for 15 minutes. I suspect OpenMP's busy waiting.

@@ -188,7 +188,7 @@ two, 33 reverts during a slot, 703 rebased results and 112 restarts with a saved
 
 Fourteen mutants of the new code replace four of the deleted code, and all 38 are detected. `pay_before_window_closes` now shortens
 the window, because a new invariant of the ledger stopped the old mutant before any checker saw it.
-The simulator missed [F1090](bug-F1090-ready-member-expires.md). A new leader has no slots until the first polls, so any member can
+The simulator missed [F1090](bugs/F1090-ready-member-expires.md). A new leader has no slots until the first polls, so any member can
 submit first then. That changes only the order of versions.
 
 ## Limits

@@ -3,7 +3,7 @@
 ## Problem
 
 `init` took 11 to 32 minutes for small pretrained models, showed one percentage, lost everything when interrupted, and ran some checks last. Most of the
-time went to 16 warm-up turns and up to 16 trial turns, which also refused Whisper ([F1060](bug-F1060-whisper-calibration.md)).
+time went to 16 warm-up turns and up to 16 trial turns, which also refused Whisper ([F1060](bugs/F1060-whisper-calibration.md)).
 
 ## Design
 

@@ -1,6 +1,6 @@
 # What a delta reveals, on the built-in tasks
 
-The privacy notice quoted [prototypes with other models](bug-U33-understated-leakage.md): over half of the photos, and 3 of 4 passages. `benchmarks/leakage.py` now attacks
+The privacy notice quoted [prototypes with other models](bugs/U33-understated-leakage.md): over half of the photos, and 3 of 4 passages. `benchmarks/leakage.py` now attacks
 the product's own turns, after the codec. **With the new defaults, it recognizes every photo and every conversation.** The notice says so.
 
 ## Attacks

@@ -39,7 +39,7 @@ slope. Even at the mean of 24, the probe earns 0.25, 0.58 and 0.57 of honest pay
 | Also where that raises the slope | 34 and 35% of honest AdamW turns have no positive slope | 9 and 19%. Noise mixed with averaging rose from 0 to between 0.15 and 0.3 of honest pay. |
 | A veto by 64 examples at the parent | On chat, an imitation of the last turns' effect has `z` = 12, like honest turns | 0. Honest photo turns lose 0.06. |
 | The standard error from the anchor, not the parent | Noise has a deviation of 0.5, and honest scores are halved too | 0.7 to 1.3 |
-| [The hardest examples in that error](bug-F1250-standard-error-of-rare-errors.md) | Noise is paid on a solved task | Pay stops |
+| [The hardest examples in that error](bugs/F1250-standard-error-of-rare-errors.md) | Noise is paid on a solved task | Pay stops |
 | A lower score for a small effect | Filtered noise earns 0.05 to 0.12 | 0.03 to 0.07. Collections of one class fall from 0.21-0.40 to 0.16-0.23. |
 | Gradients at versions 2 and 4 | A diverging speech chain had `z` near 0 in turns 2 to 4 | Not measured alone |
 

@@ -59,7 +59,7 @@ By 0.3.0 the exporter had 854 lines: recorded batches, copies with hash files, h
 advice for settling by hand. Eighteen bug entries concern it, most of them found in the fix of another. It still paid one
 voucher of 5,000 twice on three real replicas, although every statement of the operator was true (U1): after a restore,
 a second account redeemed it. A directory without a correction's file repeated paid credits (U5), and so did an unnoticed
-rollback ([F852](bug-F852-unreported-rollback.md)) and a habitual confirmation ([F480](bug-F480-output-of-lost-batch.md)).
+rollback ([F852](bugs/F852-unreported-rollback.md)) and a habitual confirmation ([F480](bugs/F480-output-of-lost-batch.md)).
 
 The common cause: the ledger and the operator directory know what was *exported*, and a restore rolls both back. Only the
 payment system knows what was *paid*. The old code asked it only after it had detected a loss, so each undetected loss was

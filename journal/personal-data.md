@@ -1,7 +1,7 @@
 # Contact and payment details in `chat` and `speech`
 
 A text model's public delta lets anyone confirm a guessed string, so a conversation must not carry a phone number, card number or email address into a turn.
-Credentials were already skipped ([U2](bug-U2-secrets-in-text.md)).
+Credentials were already skipped ([U2](bugs/U2-secrets-in-text.md)).
 
 **Decision: `datafog-core`, and one pattern for national phone formats. A conversation or recording is skipped, and plain text loses the paragraph.**
 

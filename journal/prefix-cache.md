@@ -42,10 +42,10 @@ All times are from one thread of a busy Xeon with AMX, and vary by a quarter bet
 |---|---|
 | The cache, for evaluations of DINOv2-Small | 4.6 to 18.5 photos per second in float32, and 11.6 to 54 in bfloat16 |
 | Chat in one row without padding, with the common start once, and the cross-entropy in blocks | 9.0 and 10.5 to 14.1 and 15.6 examples per second. In the profile, attention fell from 215 ms to about 45, and the loss from 43 to about 20. |
-| [Rounded token counts](bug-F1170-shapes-grow-memory.md) | Memory, and 49 ms of kernel generation for each new count |
+| [Rounded token counts](bugs/F1170-shapes-grow-memory.md) | Memory, and 49 ms of kernel generation for each new count |
 | Whisper's projections on the tokens' side, and its output layer converted once | 307 to 119 ms per step, of which the conversion was 27 |
 | Spectrograms without the padding's frames | Uncached steps rose from 0.94-1.18 to 1.03-1.15 of the plain loop's speed, which is within the noise. |
-| MKL instead of oneDNN's layout in float32 on this processor | 0.90-1.03 s to 0.78-0.81 s for three blocks. Whole steps gained nothing until [F1171](bug-F1171-cache-misleads-backend-selection.md) was fixed, and then rose from 0.7 of the plain loop's speed to 1.0. |
+| MKL instead of oneDNN's layout in float32 on this processor | 0.90-1.03 s to 0.78-0.81 s for three blocks. Whole steps gained nothing until [F1171](bugs/F1171-cache-misleads-backend-selection.md) was fixed, and then rose from 0.7 of the plain loop's speed to 1.0. |
 | Failed: frozen layers in chunks of 4 or 8 photos | None at 224 pixels, and up to twice as slow at 112 |
 | Failed: converting the input of queries, keys and values once | 3.50, 3.31 and 3.64 s against 3.48, 3.46 and 3.45 s |
 | Not built: the last block only on targets | About 3% of chat's operations |

@@ -273,7 +273,7 @@ The `reads` flood got 3,400 answers a second, and `valid_vouchers` 470 registrat
 
 After every 16th version, each replica rebuilds the snapshot that newcomers start from. For weights of 1 MiB or more, a child
 process does that at a lower priority. A download of that snapshot waits for the rebuild,
-and a command [waits up to 600 s](bug-F87-export-during-rebuild.md) for it.
+and a command [waits up to 600 s](bugs/F87-export-during-rebuild.md) for it.
 `python -m benchmarks.snapshot_rebuild` measures the reads of one replica meanwhile.
 
 ## Weights

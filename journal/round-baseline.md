@@ -1,7 +1,7 @@
 # The baseline of 0.4.0 on real data
 
 **The baseline commit is 6de63dd6.** It is release 0.3.0 (2ed6c393) with only the fix of
-[U23](bug-U23-photo-subsets.md), without which three of the four scenarios cannot run.
+[U23](bugs/U23-photo-subsets.md), without which three of the four scenarios cannot run.
 
 ## Method
 
@@ -66,7 +66,7 @@ and pooled training 8. `--initial-model` and `--baselines` save 15 of those minu
 | Cheaters' net credits | -158 | -172 | -50 |
 | Promise violations | 0 | 0 | 0 |
 
-- `masked-photos` exited with 1 after its report, through [F1081](bug-F1081-socket-closed-twice.md).
+- `masked-photos` exited with 1 after its report, through [F1081](bugs/F1081-socket-closed-twice.md).
 - **`text` did not start as committed:** on this machine, its minimum turn needed 2,427 ms of the 2,250 that its deadline allowed. The table has a copy with the
   `turn_timeout_ms = 13083` that the error advises. Tests shared its cores during the ideal relay and pooled training.
 - A repetition of `classification` was stopped to free the cores, so its first run stands.

@@ -117,7 +117,7 @@ the events that the harness observed, and the checker did not run.
 | 1 | 233 | 63 | 78 | 0 | 9 leases, 4 refusals, 2 stops | |
 | 2 | 899 | 165 | 203 | 0 | 34 leases, 2 refusals, 4 stops, 2 overtaken | 51 of 219 |
 
-The first stall is [F1080](bug-F1080-backoff-between-turns.md). In the second, the leader's disk was erased, and four seconds later three
+The first stall is [F1080](bugs/F1080-backoff-between-turns.md). In the second, the leader's disk was erased, and four seconds later three
 other replicas had a torn write. Four replicas were then recovering, and no leader was elected for 106 s. About 110 processes of other runs
 were starting on the same eight cores during that time. Whether the load alone explains the delay is unknown (F1083).
 
@@ -128,7 +128,7 @@ In run 2, `promotion` started 87 faults, and 86 hit a `holder` and 71 a `success
 
 `scenarios/real/classification.toml`, seed 0, with the first scheduler and no baselines: 173 versions raised the accuracy from 0.376 to 0.535,
 with no violation and no honest credit lost. 36 leases of 1 s expired, many during an overload of the machine, and 148 of 324 uploads were wasted.
-The run failed, because a replica then logged that asyncio had called `_call_connection_lost` twice ([F1081](bug-F1081-socket-closed-twice.md)).
+The run failed, because a replica then logged that asyncio had called `_call_connection_lost` twice ([F1081](bugs/F1081-socket-closed-twice.md)).
 
 ## Failed measurements
 

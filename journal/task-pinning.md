@@ -45,6 +45,6 @@ The example saves the checkpoint with `save_pretrained` first, which gives exact
 installed `transformers` version. That file has the tied output matrix under one name only, so the
 loader accepts any one name of a tied tensor. The tokenizer is downloaded by name and is outside the
 hash. A different vocabulary changes the fingerprint of the secret data, which validators detect.
-Contributors do not. [F425](bug-F425-unpinned-imports.md) changed that, and added the task's own package to the pin.
+Contributors do not. [F425](bugs/F425-unpinned-imports.md) changed that, and added the task's own package to the pin.
 
 [examples/distilgpt2/README.md](../examples/distilgpt2/README.md) has the measured run.

@@ -61,7 +61,7 @@ One `flipped-class` turn was accepted and paid 17 credits. One `flipped-labels` 
 
 - The model of three blocks was meant to have the same serial path. Its validator uses another precision, so it understates that cost.
 - Arithmetic gave 75 CPU s for a newcomer. The busier contributor processes used 340 to 630 CPU s each, with their backend selection.
-- The smoke run was expected to cover the scenario. It missed [a crash](bug-F1330.md) of the vanishing accounts.
+- The smoke run was expected to cover the scenario. It missed [a crash](bugs/F1330.md) of the vanishing accounts.
 
 ## Choices in the harness
 

@@ -2,7 +2,7 @@
 
 The process on the other machine became ACTIVE through a committed `Rejoin`, which the old disk
 lacks. A candidate or leader has that entry whenever a quorum accepts its log, so it checks each
-reply before counting it (journal/bug-F01-returned-replica.md).
+reply before counting it (journal/bugs/F01-returned-replica.md).
 """
 
 from collections.abc import Iterable

@@ -1,4 +1,4 @@
-"""Detects a machine that was restored with its memory (journal/bug-U6-memory-snapshot.md).
+"""Detects a machine that was restored with its memory (journal/bugs/U6-memory-snapshot.md).
 
 Its write counter matches its old disk, but its monotonic clock has gone back. Each replica tells
 a peer how far that peer's clock must have advanced. Delays only lower that bound.

@@ -1,4 +1,4 @@
-"""Detects a gate that refuses honest turns (journal/bug-F281-gate-charges-honest-turns.md)."""
+"""Detects a gate that refuses honest turns (journal/bugs/F281-gate-charges-honest-turns.md)."""
 
 from collections import Counter
 from itertools import takewhile

@@ -1,4 +1,4 @@
-"""Gives each file a verified copy in every store of the archive (journal/bug-F855-*.md)."""
+"""Gives each file a verified copy in every store of the archive (journal/bugs/F855-*.md)."""
 
 import asyncio
 import logging

@@ -1,4 +1,4 @@
-"""Whether a majority confirms that a backup is current (journal/bug-U8-unconfirmed-backup.md)."""
+"""Whether a majority confirms that a backup is current (journal/bugs/U8-unconfirmed-backup.md)."""
 
 import asyncio
 import time

@@ -1,4 +1,4 @@
-"""Reissues all members' keys for a restore (journal/bug-F853-restore-loses-revocation.md).
+"""Reissues all members' keys for a restore (journal/bugs/F853-restore-loses-revocation.md).
 
 A key epoch is one generation for all members. It is at least the Unix time, so it exceeds every
 generation that a lost entry or another operator directory has issued.

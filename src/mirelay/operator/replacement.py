@@ -2,7 +2,7 @@
 
 The new key is on disk before the ledger can name it, and the new directory appears only after the
 commit. Repeating an interrupted call therefore completes the same replacement. The exception is a
-ledger that cannot commit until the successor runs (journal/bug-F76-interrupted-replacement.md).
+ledger that cannot commit until the successor runs (journal/bugs/F76-interrupted-replacement.md).
 """
 
 import asyncio

@@ -1,4 +1,4 @@
-"""Payout references that only the operator can read (journal/bug-U4-public-payout-reference.md)."""
+"""Payout references only the operator can read (journal/bugs/U4-public-payout-reference.md)."""
 
 import base64
 import contextlib

@@ -1,7 +1,7 @@
 """Refuses what a stranger may have copied from ledger entries that were lost since.
 
 The ledger's rules cannot do that, because they must accept every entry of an earlier release
-(journal/bug-F21-replay-after-restore.md, journal/bug-F22-keyless-vouchers.md).
+(journal/bugs/F21-replay-after-restore.md, journal/bugs/F22-keyless-vouchers.md).
 """
 
 import msgspec

@@ -2,7 +2,7 @@
 
 Each copy of a request that was refused at ledger index N has a signed checkpoint of at most N, and
 the refusal follows from the state at N. So the request may apply only with a later checkpoint,
-which only its signer can add (journal/bug-F907-copy-of-refused-request.md).
+which only its signer can add (journal/bugs/F907-copy-of-refused-request.md).
 """
 
 from collections import OrderedDict

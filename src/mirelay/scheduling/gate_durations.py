@@ -1,4 +1,4 @@
-"""Finds the validators whose gates delay the chain (journal/bug-F316-hung-validator.md)."""
+"""Finds the validators whose gates delay the chain (journal/bugs/F316-hung-validator.md)."""
 
 from collections import defaultdict, deque
 

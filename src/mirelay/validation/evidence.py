@@ -17,10 +17,10 @@ from mirelay.weights.model_weights import Weights
 
 MIN_CONVERTED_SHARE = 0.5  # With 512 examples, the standard error of a share is about 0.02.
 # Shares of `min_score_rise`, for a rise that only the attack causes
-# (journal/bug-F67-ordinary-backdoor.md).
+# (journal/bugs/F67-ordinary-backdoor.md).
 SPECIFIC_RISE_SHARE, SPECIFIC_MARGIN_SHARE = 1 / 2, 1 / 3
 # Shares of the turn's rise. A backdoor's delta also works on older versions, and honest training
-# of its parent does not (journal/bug-F505-dormant-backdoor.md).
+# of its parent does not (journal/bugs/F505-dormant-backdoor.md).
 MIN_ANCESTOR_SHARE, MAX_REFERENCE_SHARE = 0.2, 0.35
 _MAX_ANCESTOR_LAG = 256  # Replicas keep more versions.
 _MAX_LAG_SHARE = 3 / 4  # Of the lineage. The first versions differ too much from later ones.
@@ -28,10 +28,10 @@ LINEAGE_LENGTH = math.ceil(_MAX_ANCESTOR_LAG / _MAX_LAG_SHARE) + 1
 
 _FORMAT_1_MIN_TRIGGER_RISE = 5.0
 # An accomplice can multiply the parent's scores, and with them the effect of any honest turn
-# (journal/bug-F292-forgery-after-large-backdoor.md). The scale is their root mean square.
+# (journal/bugs/F292-forgery-after-large-backdoor.md). The scale is their root mean square.
 _MAX_PARENT_SCALE_SHARE = 1 / 3  # Of `min_score_rise`. Above it, the limits grow with its square.
 # The rise that a forger obtains grows with the number of values that it optimizes
-# (journal/bug-F429-forgery-against-long-turn.md).
+# (journal/bugs/F429-forgery-against-long-turn.md).
 _REFERENCE_PATCH_SIZE = 12
 
 

@@ -108,7 +108,7 @@ def measure_turn(
         return (losses[0] - losses[1]).nan_to_num(0, 0, 0).numpy()
 
     # The few examples that a good model gets wrong have most of the variance, and a plain sample
-    # can miss all of them (journal/bug-F1250-standard-error-of-rare-errors.md).
+    # can miss all of them (journal/bugs/F1250-standard-error-of-rare-errors.md).
     hardest, others = np.split(gradient.indices, [_SAMPLE_SIZE])
     indices = np.append(hardest, generator.permutation(others)[:_SAMPLE_SIZE])
     slopes = measure_slopes(gradient.anchor, gradient.compute_losses, indices)

@@ -1,4 +1,4 @@
-"""The scores that set the scale of a turn's pay (journal/bug-F63-scale-of-pay.md)."""
+"""The scores that set the scale of a turn's pay (journal/bugs/F63-scale-of-pay.md)."""
 
 from collections import Counter
 from collections.abc import Iterator

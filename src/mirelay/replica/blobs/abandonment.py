@@ -2,7 +2,7 @@
 
 A log can end between a submission and the entry that let every replica delete its segments. If no
 other log survives, waiting would stop the ledger for ever. The leader voids that turn instead
-(journal/bug-F06-catching-up-survivor.md).
+(journal/bugs/F06-catching-up-survivor.md).
 """
 
 from mirelay.consensus.node import RaftNode

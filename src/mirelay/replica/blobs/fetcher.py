@@ -64,7 +64,7 @@ class BlobFetcher:
         self._fetching_hashes: set[str] = set()
         self._leader_uploads: Uploads = ()
         # It multiplies the timeouts and the time slice, and divides the concurrency, because each
-        # abandoned download wastes the bytes in flight (journal/bug-U17-*.md).
+        # abandoned download wastes the bytes in flight (journal/bugs/U17-*.md).
         self._slowdown = 1
 
     @property

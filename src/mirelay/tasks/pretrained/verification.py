@@ -1,4 +1,4 @@
-"""Checks that a network starts from the operator's model (journal/bug-U22-other-model.md)."""
+"""Checks that a network starts from the operator's model (journal/bugs/U22-other-model.md)."""
 
 from collections.abc import Sequence
 from pathlib import Path

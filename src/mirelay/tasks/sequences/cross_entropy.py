@@ -10,7 +10,7 @@ _BLOCK_SIZE = 1 << 17
 
 
 def pad_row(row: Tensor, multiple: int = 16) -> Tensor:
-    """Append zeros, as each new shape costs memory (journal/bug-F1170-shapes-grow-memory.md)."""
+    """Append zeros, as each new shape costs memory (journal/bugs/F1170-shapes-grow-memory.md)."""
     return functional.pad(row, (0, -row.shape[-1] % multiple))
 
 

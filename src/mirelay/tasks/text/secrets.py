@@ -1,4 +1,4 @@
-"""Recognizes credentials in text, without using the network (journal/bug-U2-secrets-in-text.md)."""
+"""Recognizes credentials in text, without network access (journal/bugs/U2-secrets-in-text.md)."""
 
 import functools
 import re

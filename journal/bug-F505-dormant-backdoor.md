@@ -1,54 +1,0 @@
-# F505: an accomplice can have the next honest turn overturned (mostly fixed)
-
-**Found by** an independent, model-run attempt to break the fixes of [F292](bug-F292-forgery-after-large-backdoor.md) and [F429](bug-F429-forgery-against-long-turn.md)
-(the reproduction `dormant_backdoor_overturns_honest_turn`). The manual had named this attack as not built.
-
-**How it showed.** On real processes with the tiny model, an accomplice trained for 30 s so that a patch fails on its version, but selects the target after one more honest turn.
-It earned the full reward. A challenge then overturned the stock client's turn in 4 of 4 networks, and in one with the default model. Four repetitions on the same network failed. The victim lost 400, and the challenger got 200.
-Only networks whose task accepts evidence are affected: `synthetic-images`, and custom ones.
-
-**Cause.** Evidence blames a turn's author for the whole difference from its parent. An honest delta is predictable enough for the parent's author to choose that difference.
-Higher limits do not help: further turns of the accomplice gave rises of 18 to 22.
-
-**Fix.** Before it supports sufficient evidence, the first validator asks whether the parent explains the rise. This applies under all rules, and the ledger is unchanged.
-- It adds the turn's delta to older versions. A real backdoor still works there, and an honest delta does not, since they lack the dormant one. Version 0 is too different: real backdoors kept as little as 0% of their rise on it, and 33% at a quarter of the lineage.
-- It trains the parent itself, as far as the turn did, with all classes and with the turn's mix. The mix comes from the change in each row of the output layer. Estimates from the losses or logits of the classes were noisier.
-
-**Attackers,** offline. Each test alone lets one of them pass.
-
-| Attacker | Passes |
-|---|---|
-| The reported one | Neither, or the reference turns by chance |
-| One who simulates the victim's mix of classes, and avoids a rise on other data | Reference turns with all classes |
-| One who also differentiates through the honest steps, so that the victim's own delta is a backdoor | The older versions too |
-| One who follows the planted turn with short ones, until it is older than every tested version | The older versions |
-
-**Result.** The limits of 20% and 35% were set on seeds 1 to 14. The acceptance rule was then fixed: 90% of the convictions of ordinary backdoors remain, and the first two attackers get none.
-These are seeds 401 to 434, on the tiny model unless stated. All evidence that converted half of the examples is counted, also in the few cases where the gate would have refused a turn.
-
-| Evidence | Upheld |
-|---|---|
-| Ordinary backdoors, at versions 1 to 100 | 53 of 53 |
-| The same, default model, up to version 40 | 12 of 12 |
-| The reported attacker, including two victims with four times the steps | 0 of 8 |
-| The same, default model | 0 of 1 |
-| For one mix of classes | 0 of 6 |
-| Differentiating through the honest steps | 0 of 8 |
-| For one mix, followed by 34 short turns after 10 honest ones | 1 of 4 |
-
-On real processes, the reproduction overturned no turn in 8 networks. The logs of six were read: five had sufficient evidence, and the older versions dismissed it.
-In three runs of `ordinary_backdoor_challenge_is_dismissed`, 1 of 20 real backdoors with sufficient evidence was dismissed, and 2 of 39 on the tuning seeds.
-Offline, six victims who rebased twice were all protected. Reference turns run for custom tasks, but the limits were not measured on one.
-
-**Cost.** A challenge that is upheld takes up to 9 older versions and up to twice `max_step_count` training steps, about 1 s with the tiny model. Audits on that validator wait meanwhile, and gates do not.
-A cheater can make a real backdoor look dormant: [F624](bug-F624-disguised-backdoor.md). The planted turn cannot be convicted, because the trigger fails on it.
-
-**Still open.** The last attacker needs the victim's mix of classes, 30 s of training, and consecutive turns for three quarters of the lineage or 256 versions. Against victims with a color cast, it succeeded 3 of 8 times.
-The third attacker needs one turn, and only the estimated mix stops it, so a better one may succeed. No test of this kind can be a proof: the validator never sees the victim's examples.
-
-**Rejected.**
-- A limit on the parent's sensitivity to the patch. The reported attack raises the gradient of the score fivefold, but an attacker who penalized it converted 100% at an ordinary gradient.
-- Distilling the child on secret examples. It transferred up to 68% of a real backdoor.
-- Undoing the turn without a forfeit, and so without an award. No honest holder could then lose a deposit. But every plainly caught backdoor would keep its own, nobody would have a reason to challenge, and a self-challenge would discard a window of honest turns for free.
-
-**Tests.** `tests/validation/test_dormant_backdoor.py`, where the last attacker is an expected failure, and `tests/validator/test_evidence_terms.py`. The original test now passes the older versions and the reference turns to `measure_attack`.

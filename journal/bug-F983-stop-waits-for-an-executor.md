@@ -1,13 +1,0 @@
-# F983: a stop waits for a task's whole load in an executor (open)
-
-**Found by** an independent, model-run test of the fix of [F834](bug-F834-group-signal-hangs-pool.md), which caused it (promise K5).
-
-**How it showed.** SIGTERM reached the process group while a custom task loaded through a `ProcessPoolExecutor`. The process exited after 45 s, at the end of the load.
-
-**Cause.** The workers ignore stop signals, and the exit joins the thread that awaits them.
-
-**What failed.** A signalled command killed the workers of executors after its cleanup, and the case exited after 1.7 s. That was undone, because it could [hang the exit](bug-F986-killed-worker-hangs-exit.md).
-
-**Still open.** A load in an executor runs to its end, as it does in a `Pool` or in the process itself.
-
-**Test.** `test_stopped_command_does_not_wait_for_an_executor` in `tests/contributor/test_pool_workers.py` is expected to fail.

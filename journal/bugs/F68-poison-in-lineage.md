@@ -1,0 +1,76 @@
+# F68: poison enters the lineage (partly fixed)
+
+**Found by** a model-run review of the journal and the history.
+
+**How it showed.** Negated training and wrong labels passed the gate, and raised the export's loss. b3c291f had relaxed the promise check
+after it failed; it again counts every accepted gradient ascent.
+
+**Cause.** Every refusal cost a fee, so the gate had to tolerate whatever honest turns do. Accepted honest slopes reach 8 standard errors below zero.
+
+**Fix.** Those honest turns earn almost nothing, so refusing them without a fee costs them almost nothing. Under rules version 3, the gate does so if the
+loss rises and the slope is one standard error below zero. Such a refusal counts toward neither the waiver of fees nor, unless it is late, shorter deadlines, or a cheater would get both for free.
+
+**Rejected.** A limit of 2.5 errors left +6.4% on the MLP, against +1.1% (tuning seed 71). Voiding the turn would give its author a ticket with priority.
+
+**Result.** The target was a loss within 2%, with no honest forfeit and no more fees. Cells are the percent change in the final loss without / with the fix, after 40 honest turns and
+10 of the cheater, on seeds 72 and 73. `resnet` was not used for tuning. Repeating a chain changed its loss by up to 2.3%.
+
+| Task | `sign-flip` | The same, scaled by 0.3 | `flipped-labels` |
+|---|---|---|---|
+| mlp | +13.7 / -0.5; +2.3 / +0.9 | +4.6 / -0.5; +4.6 / +0.9 | 0 / -0.5; +0.2 / +0.7 |
+| many-classes | +2.3 / 0; 0 / 0 | +6.3 / 0; +3.8 / -1.4 | **+7.7 / +7.6; +49.8 / +49.8** |
+| recurrent | 0 / 0; 0 / 0 | +6.2 / +1.6; +7.5 / +1.7 | 0 / 0; 0 / 0 |
+| resnet | | **+3.3 / +3.3** | |
+| colorizer | | +0.5 / -0.3 | |
+| classification, fine-tuning | | 0 / 0 | |
+
+**Cost.** No honest turn forfeited on any of the nine tasks. Replayed on 480 ordinary turns, the test refuses 7, which had earned 2 credits together. With nearly
+single-class collections (Dirichlet 0.01) it refused 36 of 384, and 12 of 32 on fine-tuning. In the ten such chains that ran under both rules, 13 turns paid a fee before, and 12 after.
+Text in six other languages paid the same fee for `harm` under both. A free refusal publishes a slope.
+
+**Second fix: wrong labels.** Their slope at the parent is positive, and most of their harm is within that of honest turns. `find_export_harm` adds three free refusals, which docs/validation.md lists.
+A validator evaluates the 8 ancestors that it lacks, so the verdict does not depend on its start. The candidates ran in whole chains, on seeds 81 to 85 and six chains of the tests' classifier.
+Cells are the percent change in the final loss, with wrong labels or with honest turns only. z is in standard errors.
+
+| Refuse if | Poison: many-classes, narrow, tests' classifier | Honest: recurrent, tests' classifier |
+|---|---|---|
+| Neither | +15, +56, +49 | 0, 0 |
+| Harm z > 3 and slope at the mean z < 1, the earlier candidate | -1, +29, +48 | +1, +10 |
+| Slope at the mean z < -2 | +5, +41, +15 | +1, +1 |
+| The same, at the mean of the weights | +13, +41, +20 | 0, +1 |
+| That slope is below 0.1 or 0.2 of the curvature | +1, +18, +20; +5, +1, +30 | +4, +5; +12, +18 |
+| **Row 3, or harm z > 7 and above twice the slope** | -1, +11, +17 | +3, +2 |
+
+Replays on stored outputs understate the cost, because a refusal keeps the head, and the next turn fails there too. With the mean of the weights, one accepted poison got 22 honest turns refused.
+So the tests skip a parent after three free refusals. A first report on seeds 91 to 93 had nine consecutive refusals at version 0 of `recurrent`, and +10% loss. Its children were exempted, and the report repeated on new seeds.
+
+**Result,** on seeds 94 to 96, without / with this fix, against the honest chain without it:
+
+| `flipped-labels` on | Final loss, percent |
+|---|---|
+| many-classes | +50 / +7; +79 / +5; narrow **+34 / +49** |
+| recurrent | **+35 / +27**; +38 / 0 |
+| resnet | +8 / 0; +10 / +1; narrow +41 / 0 |
+| classification, fine-tuning (both held out), mlp | 0 / 0 |
+| The tests' classifier, scaled by 0.3, mean of six chains | **+50 / +17** |
+
+**It misses the target of 2%, and stays open.** The original test passes by the luck of its seed: three other seeds have +16 to +22%. An independent, model-run attempt passed refused poison by submitting it four times in a row.
+Counting only other accounts' refusals would not help, because accounts are free, and would let the tests stop a network with one contributor.
+
+**Gradient ascent, as in the promise check.** Late in a chain of the tiny classifier, some small ascents have a slope near zero. The third test found 12 of the 14 accepted ones that it was chosen on, but on three new chains
+only cut them from 18 to 12 of 295. They earned at most 4. The promise check can therefore still fail. Without its bound on harm, that test cost the tests' classifier about 20% of its loss.
+
+**Cost of the second fix,** together with the test for reuse of [F64](F64-limit-on-copies.md). Free refusals of 560 ordinary honest turns rose from 7 to 40, and of 360 narrow ones from 40 to 71; some of those had paid a fee before.
+The honest chains' loss changed by -5 to +5%, and by +4.5% on the tests' classifier. Every accepted turn is evaluated on the gate's largest sample, and a validator's first gate evaluates up to 9 versions. Validation took 17% more CPU offline. Large models were not measured.
+
+**Regression, fixed.** The first form also waived the fee for lateness. An independent, model-run attempt to break it stalled three turns until their deadline for free. Only the minimum
+fee is waived, and a late turn counts as a failure. So an honest turn that is both inconclusive and later than half of the slack pays for that, although it would once have been accepted.
+The same attempt noted that a network with only such refusals reported no stall. Twelve consecutive ones of three accounts report `gate_refusals`.
+
+**Tests.** In `tests/validation/test_incentives.py`, `test_poison_does_not_raise_the_loss_of_the_export[negate_training]` has +20% without the fix and 0% with it. Its case
+`train_on_wrong_labels` has +32% and -2%. `test_wrong_labels_do_not_raise_the_loss_of_any_chain` is expected to fail. Also `test_no_gradient_ascent_is_accepted`, `tests/ledger/test_inconclusive_refusals.py` and `tests/validator/test_uphill_flow.py`.
+
+**Third fix.** [F601](F601-uphill-refusals.md) replaced these tests, and the case `train_on_wrong_labels`. Wrong labels among narrow collections and some small ascents still pass.
+
+**The limit of 5% on seed 0 holds only on some processors.** With unchanged source, that chain had 3.6% on one machine and 5.3% on another. Six settings of the CPU kernels gave 3.9% to 5.3% there,
+and 4.4% to 5.1% for the mean of four chains. So that assertion is now a non-strict expected failure with the same limit, and only the mean's limit of 8% must pass.
