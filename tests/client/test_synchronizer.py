@@ -122,3 +122,12 @@ async def test_base_that_leaves_the_cache_during_a_replay_is_used(mock, synchron
 
     monkeypatch.setattr(synchronizer, "_evict_files", replace_cached_weights)
     assert await check_version(mock, synchronizer, 2) == (set(), 1)
+
+
+async def test_replay_length_is_limited_by_bytes(mock, synchronizer, monkeypatch):
+    """Otherwise a link that is slow for snapshots never reaches the head (F1410)."""
+    monkeypatch.setattr("mirelay.client.synchronizer._RECORD_PAGE_SIZE", 4)
+    mock.append_turns(70)
+    assert await check_version(mock, synchronizer, 16) == ({16}, 0)
+    assert await check_version(mock, synchronizer, 27) == (set(), 11)
+    assert await check_version(mock, synchronizer, 66) == ({64}, 2)

@@ -191,7 +191,7 @@ async def test_empty_replica_needs_no_archive_for_later_versions(network, tmp_pa
 
 
 def test_kept_ancestors_include_all_that_validators_read():
-    read_count = max(COPY_VERSION_COUNT, ANCHOR_VERSION_COUNT) + synchronizer._MAX_REPLAY_LENGTH
+    read_count = max(COPY_VERSION_COUNT, ANCHOR_VERSION_COUNT) + synchronizer._RECORD_PAGE_SIZE
     assert read_count <= archiving.MIN_KEPT_ANCESTOR_COUNT
 
 

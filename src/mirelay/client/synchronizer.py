@@ -28,8 +28,8 @@ from mirelay.protocol.types import BlobReference
 from mirelay.weights.model_weights import Weights
 from mirelay.weights.segment import apply_segments
 
-_MAX_REPLAY_LENGTH = 4 * SNAPSHOT_INTERVAL
-_MAX_RECORD_COUNT = 2 * _MAX_REPLAY_LENGTH
+_RECORD_PAGE_SIZE = 4 * SNAPSHOT_INTERVAL
+_MAX_RECORD_COUNT = 2 * _RECORD_PAGE_SIZE
 _LOCAL_READ_COST = 0.1  # Of reading and decoding a local byte, relative to downloading it.
 # The size limit of the directory, in snapshots: by default, and at least.
 MAX_DISK_SNAPSHOT_COUNT = 4
@@ -66,6 +66,7 @@ class WeightsSynchronizer:
         self._max_disk_bytes = max_disk_bytes
         self._cache: OrderedDict[str, Weights] = OrderedDict()  # By weights hash.
         self._records: dict[int, Version] = {}
+        self._last_version = math.inf  # Of the last result, or of an interrupted snapshot.
         self._lock = asyncio.Lock()
         self._planned_total_bytes = 0  # Of the downlink, once the current version is obtained.
 
@@ -89,7 +90,7 @@ class WeightsSynchronizer:
 
     async def get_weights(self, version: int) -> Weights:
         """Return the verified weights of `version`. They are shared, so copy before writing."""
-        lineage = await self.get_lineage(version, _MAX_REPLAY_LENGTH)
+        lineage = await self._list_possible_bases(version)
         weights_hash = lineage[0].weights_hash
         async with self._lock:
             try:
@@ -99,6 +100,7 @@ class WeightsSynchronizer:
             finally:
                 self._planned_total_bytes = 0
             self.add_weights(weights_hash, weights)
+            self._last_version = lineage[0].version
             return weights
 
     async def get_snapshot(self, record: Version) -> Weights:
@@ -124,9 +126,23 @@ class WeightsSynchronizer:
         async with self._lock:
             return await self._download_segments(version, references)
 
+    async def _list_possible_bases(self, version: int) -> list[Version]:
+        """Extend the lineage to `_last_version` while its segments are smaller than a snapshot.
+
+        A link that can follow the head falls behind by fewer bytes during a snapshot's download,
+        so it never needs a second one.
+        """
+        lineage = await self.get_lineage(version, _RECORD_PAGE_SIZE)
+        while lineage[-1].version > self._last_version:
+            replay_bytes = sum(blob.size_bytes for record in lineage for blob in record.segments)
+            if replay_bytes > (await self._client.get_genesis()).weights.size_bytes:
+                break
+            lineage = await self.get_lineage(version, 2 * len(lineage))
+        return lineage
+
     async def _fetch_records(self, version: int) -> None:
         is_successor = version - 1 in self._records
-        start = version if is_successor else max(0, version - _MAX_REPLAY_LENGTH + 1)
+        start = version if is_successor else max(0, version - _RECORD_PAGE_SIZE + 1)
         while start <= version:
             page = await self._client.get_versions(start, version - start + 1)
             if not page:
@@ -188,6 +204,7 @@ class WeightsSynchronizer:
         return [*kept, archived] if archived.weights_hash in self._cache else kept
 
     async def _download_snapshot(self, record: Version) -> Weights:
+        self._last_version = record.version
         weights = await self._download_trained_part(record)
         if weights.manifest.frozen_hash:
             weights.frozen = await fetch_frozen_tensors(
