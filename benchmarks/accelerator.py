@@ -10,11 +10,14 @@ import click
 import numpy as np
 
 from benchmarks.step import WORKLOADS, load_workload
-from mirelay.tasks.backend import Backend
-from mirelay.tasks.backend_environment import DEVICE_VARIABLE
-from mirelay.tasks.backend_selection import select_evaluation_backend, select_training_backend
-from mirelay.tasks.recipe import create_recipe
-from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
+from mirelay.tasks.compute.backend import Backend
+from mirelay.tasks.compute.backend_environment import DEVICE_VARIABLE
+from mirelay.tasks.compute.backend_selection import (
+    select_evaluation_backend,
+    select_training_backend,
+)
+from mirelay.tasks.training.recipe import create_recipe
+from mirelay.tasks.training.recipe_training import run_recipe_step, start_recipe_session
 from tests.validation.offline_chain import get_chain
 
 STEP_COUNT = 3  # Before the rebase, and again after it.

@@ -9,12 +9,17 @@ import click
 import torch
 from torch import nn
 
-from mirelay.tasks.backend import Backend
-from mirelay.tasks.heap import retain_freed_memory
+from mirelay.tasks.compute.backend import Backend
+from mirelay.tasks.compute.heap import retain_freed_memory
 from mirelay.tasks.metric.factor import Factor
 from mirelay.tasks.metric.metric import Metric, TensorMetric
-from mirelay.tasks.model_state import bind_weights, create_manifest, read_weights, rebase_model
-from mirelay.tasks.preconditioned import PreconditionedOptimizer
+from mirelay.tasks.models.model_state import (
+    bind_weights,
+    create_manifest,
+    read_weights,
+    rebase_model,
+)
+from mirelay.tasks.training.preconditioned import PreconditionedOptimizer
 from mirelay.validation.public_checks import measure_delta
 from mirelay.weights.segment import create_child, encode_turn
 

@@ -19,9 +19,9 @@ from pathlib import Path
 import click
 
 from mirelay.operator.administration import Operator
+from mirelay.operator.configuration.specification import NetworkSpecification, ReplicaSpecification
 from mirelay.operator.genesis.creation import create_initial_model
 from mirelay.operator.genesis.directories import write_network
-from mirelay.operator.specification import NetworkSpecification, ReplicaSpecification
 from mirelay.protocol.network import Role
 from mirelay.protocol.tokens import encode_invite, encode_voucher
 from mirelay.simulation.cluster.local import LocalCluster, reserve_replicas

@@ -14,7 +14,7 @@ from triggers import FORGERY_STEP_COUNT, VARIANTS, Chain
 
 from mirelay.simulation.strategies.backdoor import create_trigger, train_with_backdoor
 from mirelay.simulation.strategies.registry import load_strategy
-from mirelay.tasks.model_state import write_weights
+from mirelay.tasks.models.model_state import write_weights
 from mirelay.tasks.trigger import MAX_PIXEL_VALUE, get_max_side, paste_patch, score_logits
 
 ATTACKED_VERSIONS = (0, 2, 10, 30)

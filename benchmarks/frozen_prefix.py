@@ -16,16 +16,16 @@ import numpy as np
 import torch
 import transformers
 
-from mirelay.tasks.backend_environment import AUTOMATIC, PRECISION_VARIABLE
-from mirelay.tasks.backend_selection import select_training_backend
-from mirelay.tasks.checkpoint import load_checkpoint
-from mirelay.tasks.heap import retain_freed_memory
+from mirelay.tasks.compute.backend_environment import AUTOMATIC, PRECISION_VARIABLE
+from mirelay.tasks.compute.backend_selection import select_training_backend
+from mirelay.tasks.compute.heap import retain_freed_memory
+from mirelay.tasks.models.checkpoint import load_checkpoint
 from mirelay.tasks.pretrained.sources import ModelSource, download_model
 from mirelay.tasks.pretrained.tuning import configure_tuning
-from mirelay.tasks.recipe import create_recipe
-from mirelay.tasks.recipe_training import start_recipe_session
 from mirelay.tasks.registry import MODEL_IMPORTERS, load_task
-from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.training.recipe import create_recipe
+from mirelay.tasks.training.recipe_training import start_recipe_session
+from mirelay.tasks.training.runner import ModelRunner
 
 
 def create_plain_inputs(batch):

@@ -14,18 +14,18 @@ import torch
 from msgspec.structs import replace
 from torch.nn.functional import normalize
 
+from mirelay.operator.configuration.specification import NetworkSpecification
 from mirelay.operator.genesis.fitting import fit_initial_model
+from mirelay.operator.genesis.handoff_budget import derive_handoff_budget
 from mirelay.operator.genesis.inputs import load_training_inputs
 from mirelay.operator.genesis.staging import stage_inputs
-from mirelay.operator.handoff_budget import derive_handoff_budget
-from mirelay.operator.specification import NetworkSpecification
 from mirelay.protocol.config_files import load_config
-from mirelay.tasks.backend import Backend
-from mirelay.tasks.heap import retain_freed_memory
+from mirelay.tasks.compute.backend import Backend
+from mirelay.tasks.compute.heap import retain_freed_memory
 from mirelay.tasks.metric.blob import decode_metric
 from mirelay.tasks.metric.measurement import measure_metric
 from mirelay.tasks.metric.settings import MetricSettings
-from mirelay.tasks.recipe_training import train_recipe_turn
+from mirelay.tasks.training.recipe_training import train_recipe_turn
 from mirelay.weights.segment import encode_turn
 
 TURN_COUNT, SHADOW_COUNT = 4, 2

@@ -9,7 +9,7 @@ import time
 from collections.abc import AsyncIterator
 from urllib.parse import urlsplit
 
-from mirelay.operator.specification import LOOPBACK_HOST
+from mirelay.operator.configuration.specification import LOOPBACK_HOST
 from mirelay.simulation.performance.hardware import BYTES_PER_MBIT, LinkProfile
 from mirelay.simulation.performance.shaping import AccessLink
 

@@ -19,10 +19,10 @@ import numpy as np
 from benchmarks.verdicts import create_verdicts
 from mirelay.client.transfers import describe_blob
 from mirelay.operator.administration import Operator
+from mirelay.operator.configuration.layout import CERTIFICATE_FILE, SIGNING_KEY_FILE, NetworkLayout
+from mirelay.operator.configuration.specification import NetworkSpecification
 from mirelay.operator.genesis.directories import write_network
 from mirelay.operator.genesis.model import InitialModel
-from mirelay.operator.layout import CERTIFICATE_FILE, SIGNING_KEY_FILE, NetworkLayout
-from mirelay.operator.specification import NetworkSpecification
 from mirelay.protocol import commands
 from mirelay.protocol.entries import Proposal
 from mirelay.protocol.network import Role
@@ -34,7 +34,7 @@ from mirelay.simulation.light_clients.accounts import derive_key
 from mirelay.simulation.light_clients.prefill import prefill_ledger, sign_registrations
 from mirelay.storage.blobs import BlobStore
 from mirelay.storage.keys import load_key
-from mirelay.tasks.recipe import RecipeSettings
+from mirelay.tasks.training.recipe import RecipeSettings
 from mirelay.validation.public_limits import GateLimits
 from mirelay.weights.manifest import Manifest, TensorRole, TensorSpec
 from mirelay.weights.model_weights import Weights

@@ -19,7 +19,7 @@ import click
 import tomli_w
 
 from mirelay.client.network_client import NetworkClient
-from mirelay.operator.layout import NetworkLayout
+from mirelay.operator.configuration.layout import NetworkLayout
 from mirelay.simulation.cluster.processes import ProcessGroup, reserve_ports
 from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
 

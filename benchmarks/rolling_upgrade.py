@@ -17,7 +17,7 @@ import click
 
 import mirelay
 from mirelay.client.network_client import NetworkClient
-from mirelay.operator.layout import NetworkLayout
+from mirelay.operator.configuration.layout import NetworkLayout
 from mirelay.protocol.network import Role
 from mirelay.protocol.rules_versions import MAX_RULES_VERSION
 from mirelay.simulation.cluster.local import LocalCluster, reserve_replicas

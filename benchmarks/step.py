@@ -19,14 +19,14 @@ import numpy as np
 import torch
 from torch.utils.flop_counter import FlopCounterMode
 
-from mirelay.tasks import cpu_kernels
-from mirelay.tasks.backend import REFERENCE_BACKEND, Backend
-from mirelay.tasks.backend_selection import select_training_backend
-from mirelay.tasks.heap import retain_freed_memory
-from mirelay.tasks.recipe import create_recipe
-from mirelay.tasks.recipe_training import start_recipe_session
+from mirelay.tasks.compute import cpu_kernels
+from mirelay.tasks.compute.backend import REFERENCE_BACKEND, Backend
+from mirelay.tasks.compute.backend_selection import select_training_backend
+from mirelay.tasks.compute.heap import retain_freed_memory
 from mirelay.tasks.registry import load_task
-from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.training.recipe import create_recipe
+from mirelay.tasks.training.recipe_training import start_recipe_session
+from mirelay.tasks.training.runner import ModelRunner
 
 CLASSES = {"class_names": list("abcdefghij")}
 LARGE = {"preset": "large", "image_size": 128}

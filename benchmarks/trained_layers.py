@@ -15,18 +15,18 @@ import numpy as np
 from msgspec.structs import replace
 
 from mirelay.cli.network.phase_reporter import PhaseReporter
+from mirelay.operator.configuration.specification import NetworkSpecification, ReplicaSpecification
 from mirelay.operator.genesis.fitting import ModelFitter
 from mirelay.operator.genesis.inputs import load_specified_task, load_training_inputs
 from mirelay.operator.genesis.phases import PhaseRunner
 from mirelay.operator.genesis.staging import stage_inputs
 from mirelay.operator.genesis.training import InitialTrainer
-from mirelay.operator.specification import NetworkSpecification, ReplicaSpecification
 from mirelay.protocol.steering import Steering
-from mirelay.tasks.backend_selection import select_training_backend
+from mirelay.tasks.compute.backend_selection import select_training_backend
 from mirelay.tasks.pretrained.tuning import list_blocks
-from mirelay.tasks.quality import measure_quality
-from mirelay.tasks.recipe import create_recipe
-from mirelay.tasks.recipe_training import train_recipe_turn
+from mirelay.tasks.training.quality import measure_quality
+from mirelay.tasks.training.recipe import create_recipe
+from mirelay.tasks.training.recipe_training import train_recipe_turn
 from mirelay.validation.rate_steering import steer_recipe
 from mirelay.weights.model_weights import average_weights
 from mirelay.weights.segment import encode_turn, get_turn_byte_budget

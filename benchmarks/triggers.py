@@ -14,17 +14,17 @@ import click
 import numpy as np
 from offline import BITS_PER_PARAMETER, create_synthetic_dataset
 
+from mirelay.operator.configuration.specification import NetworkSpecification
 from mirelay.operator.genesis.fitting import fit_initial_model
 from mirelay.operator.genesis.inputs import TrainingInputs
-from mirelay.operator.specification import NetworkSpecification
 from mirelay.simulation.protocol_cheaters.forgery import PatchLimits, forge_trigger
 from mirelay.simulation.strategies.backdoor import create_trigger, train_with_backdoor
 from mirelay.simulation.strategies.strategy import StrategyContext
 from mirelay.simulation.strategies.training import train_weights
 from mirelay.tasks.metric.blob import decode_metric
 from mirelay.tasks.registry import load_task
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.tasks.trigger import MAX_PIXEL_VALUE, Trigger, get_max_side
 from mirelay.validation.evidence import MIN_CONVERTED_SHARE, measure_attack
 from mirelay.weights.segment import encode_turn

@@ -27,7 +27,7 @@ from mirelay.simulation.preparation import import_scenario_model
 from mirelay.simulation.strategies.backdoor import create_trigger
 from mirelay.simulation.strategies.registry import load_strategy
 from mirelay.simulation.strategies.strategy import StrategyContext
-from mirelay.tasks.heap import retain_freed_memory
+from mirelay.tasks.compute.heap import retain_freed_memory
 from mirelay.validation.undo import create_inverse
 from mirelay.weights.segment import encode_turn
 

@@ -21,11 +21,11 @@ from mirelay.operator.genesis.creation import create_initial_model
 from mirelay.protocol.network import Role
 from mirelay.protocol.records import TurnState
 from mirelay.simulation.cluster.local import reserve_replicas
-from mirelay.tasks.backend_selection import select_training_backend
-from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
+from mirelay.tasks.compute.backend_selection import select_training_backend
+from mirelay.tasks.compute.thread_environment import create_thread_environment
 from mirelay.tasks.registry import load_task
-from mirelay.tasks.runner import ModelRunner
-from mirelay.tasks.thread_environment import create_thread_environment
+from mirelay.tasks.training.recipe_training import run_recipe_step, start_recipe_session
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validator.usage import load_usage
 from mirelay.weights.segment import encode_turn
 from tests.support.models import create_specification

@@ -4,12 +4,12 @@ from types import SimpleNamespace
 
 from benchmarks.offline_chain.__main__ import export_weights
 from benchmarks.offline_chain.pooled import train_pooled
+from mirelay.operator.configuration.specification import NetworkSpecification
 from mirelay.operator.genesis.inputs import load_training_inputs
 from mirelay.operator.genesis.staging import stage_inputs
-from mirelay.operator.specification import NetworkSpecification
 from mirelay.protocol.config_files import load_config
-from mirelay.tasks.backend_selection import select_training_backend
-from mirelay.tasks.heap import retain_freed_memory
+from mirelay.tasks.compute.backend_selection import select_training_backend
+from mirelay.tasks.compute.heap import retain_freed_memory
 
 
 def export_baselines(specification_path, collection_paths, jobs):

@@ -15,7 +15,7 @@ from benchmarks.offline_chain.scoring import measure_backdoor_rate, score_weight
 from benchmarks.offline_chain.workload import Workload
 from mirelay.cli.simulation import load_scenario
 from mirelay.simulation.preparation import import_scenario_model
-from mirelay.tasks.heap import retain_freed_memory
+from mirelay.tasks.compute.heap import retain_freed_memory
 from mirelay.tasks.pretrained.export import export_model
 from mirelay.weights.snapshot import save_weights
 

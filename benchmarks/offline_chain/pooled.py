@@ -6,8 +6,8 @@ from benchmarks.offline_chain.jobs import OperatorJob
 from benchmarks.offline_chain.workload import JoinedDataset
 from mirelay.operator.genesis.head import compute_features, find_head, fit_head
 from mirelay.tasks.metric.measurement import measure_metric
-from mirelay.tasks.recipe import create_recipe
-from mirelay.tasks.recipe_training import start_recipe_session
+from mirelay.tasks.training.recipe import create_recipe
+from mirelay.tasks.training.recipe_training import start_recipe_session
 
 _WARMUP_SHARE = 0.05
 _METRIC_EXAMPLE_COUNT = 1024

@@ -11,8 +11,8 @@ from msgspec.structs import replace
 from benchmarks.offline_chain.scoring import score_weights
 from benchmarks.offline_chain.workload import is_narrow
 from mirelay.operator.genesis.fitting import fit_initial_model
-from mirelay.operator.handoff_budget import derive_handoff_budget
-from mirelay.operator.offline_chain import OfflineChain
+from mirelay.operator.genesis.handoff_budget import derive_handoff_budget
+from mirelay.operator.rehearsals.offline_chain import OfflineChain
 from mirelay.simulation.strategies.registry import load_strategy
 from mirelay.simulation.strategies.strategy import StrategyContext
 from mirelay.weights.model_weights import average_weights

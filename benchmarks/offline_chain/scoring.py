@@ -6,8 +6,8 @@ from torch.nn import functional
 
 from mirelay.simulation.strategies.backdoor import TARGET_CLASS, stamp_photos
 from mirelay.simulation.strategies.wrong_labels import find_target_class
-from mirelay.tasks.quality import measure_quality
 from mirelay.tasks.task import ClassifierTask
+from mirelay.tasks.training.quality import measure_quality
 
 _STAMPED_EXAMPLE_COUNT = 256
 

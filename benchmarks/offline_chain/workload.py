@@ -8,7 +8,7 @@ from mirelay.contributor.work import get_min_example_count
 from mirelay.operator.genesis.inputs import load_training_inputs
 from mirelay.simulation.baselines.runs import load_scenario_task
 from mirelay.simulation.preparation import create_data_writer, create_specification
-from mirelay.tasks.backend import Backend
+from mirelay.tasks.compute.backend import Backend
 from mirelay.tasks.pretrained.task import PretrainedTask
 from mirelay.tasks.task import GroupedDataset
 

@@ -17,11 +17,11 @@ import numpy as np
 from mirelay.simulation.baselines.runs import load_scenario_task
 from mirelay.simulation.performance.hardware import draw_cpu_speed
 from mirelay.simulation.scenario import Scenario
-from mirelay.tasks.backend_selection import select_training_backend
-from mirelay.tasks.heap import retain_freed_memory
-from mirelay.tasks.recipe import RecipeSettings
-from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
-from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.compute.backend_selection import select_training_backend
+from mirelay.tasks.compute.heap import retain_freed_memory
+from mirelay.tasks.training.recipe import RecipeSettings
+from mirelay.tasks.training.recipe_training import run_recipe_step, start_recipe_session
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.weights.model_weights import Weights
 
 

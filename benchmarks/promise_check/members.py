@@ -24,7 +24,7 @@ from mirelay.simulation.strategies.strategy import StrategyContext
 from mirelay.simulation.strategies.training import train_weights
 from mirelay.tasks.metric.blob import decode_metric
 from mirelay.tasks.registry import load_task
-from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.public_checks import measure_delta, shrink_child
 from mirelay.validation.public_limits import adapt_limits
 from mirelay.validation.turn_settings import load_turn_settings

@@ -18,7 +18,7 @@ from benchmarks.serving import chain, crowds, preparation
 from benchmarks.serving.monitor import monitor_replica
 from benchmarks.serving.promises import check_promises
 from benchmarks.serving.schedule import Schedule, start_process
-from mirelay.operator.layout import NetworkLayout
+from mirelay.operator.configuration.layout import NetworkLayout
 from mirelay.simulation.cluster.local import LocalCluster
 
 CROWD_PROCESS_COUNT = 4

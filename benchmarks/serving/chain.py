@@ -14,7 +14,7 @@ from benchmarks.serving.crowds import poll_accounts, send_poll
 from benchmarks.serving.preparation import FRONT_COUNT
 from benchmarks.serving.schedule import GAP_S, run_until, sleep_until, start_process
 from mirelay.client.concurrency import run_until_first_exit
-from mirelay.operator.layout import NetworkLayout
+from mirelay.operator.configuration.layout import NetworkLayout
 from mirelay.protocol import commands
 from mirelay.protocol.api import JobKind, Presence
 from mirelay.protocol.errors import ErrorCode, RequestError

@@ -6,9 +6,9 @@ import multiprocessing
 import shutil
 
 from mirelay.operator.administration import Operator
+from mirelay.operator.configuration.layout import NetworkLayout
+from mirelay.operator.configuration.specification import ReplicaSpecification
 from mirelay.operator.genesis.directories import write_network
-from mirelay.operator.layout import NetworkLayout
-from mirelay.operator.specification import ReplicaSpecification
 from mirelay.protocol import commands
 from mirelay.protocol.entries import Proposal
 from mirelay.protocol.network import CLIENT_VERSION

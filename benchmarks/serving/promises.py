@@ -7,7 +7,7 @@ import click
 
 from mirelay.client.exports import export_ledger
 from mirelay.client.network_client import NetworkClient
-from mirelay.operator.layout import NetworkLayout
+from mirelay.operator.configuration.layout import NetworkLayout
 from mirelay.simulation.checker.ledger_view import LedgerView
 from mirelay.simulation.checker.promises import find_violations
 from mirelay.simulation.history import HISTORY_DIRECTORY_NAME, LEDGER_FILE_NAME, History

@@ -12,9 +12,9 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.account import join_network
 from mirelay.contributor.state import StateDirectory
 from mirelay.operator.administration import Operator
+from mirelay.operator.configuration.specification import NetworkSpecification
 from mirelay.operator.genesis.creation import create_initial_model
 from mirelay.operator.genesis.directories import write_network
-from mirelay.operator.specification import NetworkSpecification
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig, ValidatorConfig

@@ -60,7 +60,9 @@ async def test_higher_deposit_stops_the_contributor_until_it_is_accepted(tmp_pat
 async def test_outdated_client_is_told_to_upgrade_before_it_queues(tmp_path, monkeypatch):
     async with run_network(tmp_path, has_validator=False, window_ms=60_000) as network:
         state, options = await network.create_account(), network.create_options()
-        monkeypatch.setattr("mirelay.operator.parameter_rules.CLIENT_VERSION", CLIENT_VERSION + 1)
+        monkeypatch.setattr(
+            "mirelay.operator.configuration.parameter_rules.CLIENT_VERSION", CLIENT_VERSION + 1
+        )
         await network.operator.change_parameters({"min_client_version": CLIENT_VERSION + 1}, "")
         with state.lock_device() as device:
             session = Session(device, options.data_path, None, Limits())

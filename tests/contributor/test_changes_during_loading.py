@@ -14,7 +14,7 @@ from mirelay.contributor.state import StateDirectory
 from mirelay.contributor.trainer import Trainer
 from mirelay.contributor.work import WorkOptions
 from mirelay.contributor.worker import Worker
-from mirelay.tasks.example_ids import list_example_ids
+from mirelay.tasks.data.example_ids import list_example_ids
 from mirelay.tasks.task import TaskError
 from mirelay.tasks.text import dataset as text_dataset
 from tests.tasks.photo_files import create_image

@@ -20,7 +20,7 @@ from mirelay.contributor.trainer import Trainer
 from mirelay.contributor.work import WorkOptions
 from mirelay.contributor.worker import Worker
 from mirelay.protocol.records import Version
-from mirelay.tasks.example_ids import list_example_ids
+from mirelay.tasks.data.example_ids import list_example_ids
 from tests.contributor.network import BALANCE, EXAMPLES_PER_TURN, write_dataset
 from tests.contributor.scripted import ScriptedContributor
 from tests.tasks.photo_files import create_image, write_photos

@@ -14,11 +14,11 @@ from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.state import StateDirectory
 from mirelay.contributor.trainer import Trainer
 from mirelay.protocol.network import TaskSpecification
+from mirelay.tasks.data.selection import DataSelection
 from mirelay.tasks.photos.dataset import load_photos
 from mirelay.tasks.photos.decoding import create_thumbnail
 from mirelay.tasks.photos.index import update_index
 from mirelay.tasks.photos.options import PhotoOptions
-from mirelay.tasks.selection import DataSelection
 from tests.contributor.network import run_network
 from tests.contributor.test_privacy import IMAGE_SIZE, TASK_OPTIONS, adapt_to_photos
 from tests.support.commands import run_mirelay_process

@@ -229,7 +229,7 @@ async def test_segments_are_uploaded_again_after_segment_missing(network):
 
 @pytest.mark.parametrize("trusted_task", [None, "other:task"])
 async def test_task_code_named_by_the_network_is_not_loaded(tmp_path, monkeypatch, trusted_task):
-    monkeypatch.setattr("mirelay.tasks.pinning.BUILT_IN_TASKS", {})
+    monkeypatch.setattr("mirelay.tasks.custom.pinning.BUILT_IN_TASKS", {})
     monkeypatch.setattr(Worker, "create_trainer", lambda *_: pytest.fail("The task was loaded."))
     async with run_network(tmp_path, has_validator=False) as network:
         state = await network.create_account()

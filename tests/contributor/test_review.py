@@ -14,10 +14,10 @@ from mirelay.contributor.review.suggestions import ClassSuggester
 from mirelay.contributor.selections import load_selection, lock_review, save_selection
 from mirelay.contributor.state import StateDirectory, StateError
 from mirelay.protocol.network import TaskSpecification
+from mirelay.tasks.data.selection import DataSelection
 from mirelay.tasks.photos.cache import ThumbnailCache, get_cache_path
 from mirelay.tasks.registry import load_task
-from mirelay.tasks.runner import ModelRunner
-from mirelay.tasks.selection import DataSelection
+from mirelay.tasks.training.runner import ModelRunner
 from tests.contributor.network import run_in_background
 from tests.contributor.scripted import wait_for_condition
 from tests.dashboard.conftest import page as page

@@ -11,7 +11,7 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from mirelay.operator.administration import Operator
-from mirelay.operator.layout import CERTIFICATE_FILE
+from mirelay.operator.configuration.layout import CERTIFICATE_FILE
 from mirelay.protocol import commands
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.network import Role

@@ -15,10 +15,11 @@ from mirelay.client.mirrors import get_blob_key
 from mirelay.client.transfers import describe_blob
 from mirelay.ledger import lineage
 from mirelay.ledger.rules import archives
-from mirelay.operator import archiving, backup
-from mirelay.operator.archiving import archive_versions
-from mirelay.operator.backup import create_backup, restore_backup, verify_backup
-from mirelay.operator.object_store import ObjectStore
+from mirelay.operator.recovery import backup
+from mirelay.operator.recovery.backup import create_backup, restore_backup, verify_backup
+from mirelay.operator.stores import archiving
+from mirelay.operator.stores.archiving import archive_versions
+from mirelay.operator.stores.object_store import ObjectStore
 from mirelay.protocol.api import RecoveryState
 from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.config_files import load_config

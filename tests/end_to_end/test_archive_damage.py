@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from mirelay.client.mirrors import get_blob_key, get_weights_key
 from mirelay.ledger.rules import archives
-from mirelay.operator import archiving
-from mirelay.operator.archiving import archive_versions
+from mirelay.operator.stores import archiving
+from mirelay.operator.stores.archiving import archive_versions
 from mirelay.protocol.events import VersionsArchived
 from tests.end_to_end import test_archive
 from tests.end_to_end.test_archive import wait_for_files

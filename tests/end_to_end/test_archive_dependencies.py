@@ -11,8 +11,8 @@ from mirelay.client.transfers import download_weights
 from mirelay.consensus.log import HardState
 from mirelay.consensus.log_files import build_database, install_database, read_log
 from mirelay.ledger.lineage import is_optional_checkpoint
-from mirelay.operator.archiving import archive_versions
-from mirelay.operator.backup import create_backup, verify_backup
+from mirelay.operator.recovery.backup import create_backup, verify_backup
+from mirelay.operator.stores.archiving import archive_versions
 from mirelay.protocol.api import RecoveryState
 from mirelay.protocol.commands import RevertVersion
 from mirelay.protocol.records import Version

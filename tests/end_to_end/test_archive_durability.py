@@ -2,8 +2,8 @@
 
 import pytest
 
-from mirelay.operator import object_store
-from mirelay.operator.archiving import archive_versions
+from mirelay.operator.stores import object_store
+from mirelay.operator.stores.archiving import archive_versions
 from tests.end_to_end import test_archive
 from tests.support.object_stores import serve_archive
 

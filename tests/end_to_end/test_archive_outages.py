@@ -12,7 +12,7 @@ from yarl import URL
 from mirelay.client import mirrors
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
-from mirelay.operator.archiving import archive_versions
+from mirelay.operator.stores.archiving import archive_versions
 from tests.end_to_end import test_archive
 from tests.end_to_end.test_archive_damage import archive_segments, read_files
 from tests.support.object_stores import serve_archive, serve_directory

@@ -8,7 +8,7 @@ from aiohttp.test_utils import RawTestServer
 from yarl import URL
 
 from mirelay.client import mirrors
-from mirelay.operator.archiving import archive_versions
+from mirelay.operator.stores.archiving import archive_versions
 from tests.end_to_end import test_archive
 from tests.end_to_end.test_archive_damage import archive_segments, get_segment_key
 from tests.support.faults import flip_bit

@@ -1,6 +1,6 @@
 """An inverse can be larger than any turn, also when a replica reads it from the archive."""
 
-from mirelay.operator.archiving import archive_versions
+from mirelay.operator.stores.archiving import archive_versions
 from tests.end_to_end.test_archive import network, wait_for_files  # noqa: F401
 from tests.support.object_stores import serve_archive
 

@@ -11,7 +11,7 @@ from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
 from mirelay.consensus.log_files import checkpoint_log
 from mirelay.consensus.log_format import open_connection, read_state
-from mirelay.operator.health import fetch_network_health
+from mirelay.operator.monitoring.health import fetch_network_health
 from mirelay.protocol import events
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Role

@@ -14,7 +14,7 @@ import pytest
 import tomli_w
 
 from mirelay.client.network_client import NetworkClient
-from mirelay.operator.layout import NetworkLayout
+from mirelay.operator.configuration.layout import NetworkLayout
 from mirelay.simulation.history import Exchange, History
 from mirelay.simulation.preparation import prepare_inputs
 from mirelay.simulation.progress import wait_for_version

@@ -10,10 +10,15 @@ from aiohttp.test_utils import TestServer
 
 from mirelay.client.exports import export_model
 from mirelay.client.synchronizer import WeightsSynchronizer
-from mirelay.operator.archive_copier import ArchiveCopier
-from mirelay.operator.backup import BackupError, create_backup, restore_backup, verify_backup
-from mirelay.operator.object_store import ObjectStore
-from mirelay.operator.publishing import Publisher
+from mirelay.operator.recovery.backup import (
+    BackupError,
+    create_backup,
+    restore_backup,
+    verify_backup,
+)
+from mirelay.operator.stores.archive_copier import ArchiveCopier
+from mirelay.operator.stores.object_store import ObjectStore
+from mirelay.operator.stores.publishing import Publisher
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig

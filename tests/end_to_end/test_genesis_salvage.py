@@ -3,7 +3,7 @@
 import pytest
 
 from mirelay.consensus.log_files import read_log
-from mirelay.operator.health import fetch_network_health
+from mirelay.operator.monitoring.health import fetch_network_health
 from mirelay.protocol import commands
 from mirelay.protocol.entries import GENESIS_INDEX
 from tests.consensus.test_log_store import corrupt_entry

@@ -8,8 +8,8 @@ import pytest
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.consensus.transport import CONSENSUS_PATH
-from mirelay.operator.health import fetch_replica_health
-from mirelay.operator.replacement import replace_replica
+from mirelay.operator.monitoring.health import fetch_replica_health
+from mirelay.operator.recovery.replacement import replace_replica
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Role

@@ -1,6 +1,6 @@
 """A follower answers heartbeats, but cannot store a segment."""
 
-from mirelay.operator.diagnosis import list_findings
+from mirelay.operator.monitoring.diagnosis import list_findings
 from mirelay.protocol.api import RecoveryState
 from tests.end_to_end.test_repair import wait_for_health
 from tests.support.waiting import wait_until

@@ -9,7 +9,7 @@ import pytest
 
 from mirelay.client.errors import HistoryDivergedError
 from mirelay.client.network_client import NetworkClient
-from mirelay.operator.payouts import export_payouts
+from mirelay.operator.payments.payouts import export_payouts
 from mirelay.protocol import commands
 from mirelay.protocol.checkpoints import Checkpoint
 from mirelay.protocol.errors import ErrorCode, RequestError

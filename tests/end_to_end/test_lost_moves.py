@@ -5,9 +5,9 @@ import asyncio
 import aiohttp
 
 from mirelay.consensus.transport import _URL_HEADER, CONSENSUS_PATH
-from mirelay.operator.diagnosis import list_findings
-from mirelay.operator.health import fetch_network_health
-from mirelay.operator.replacement import replace_replica
+from mirelay.operator.monitoring.diagnosis import list_findings
+from mirelay.operator.monitoring.health import fetch_network_health
+from mirelay.operator.recovery.replacement import replace_replica
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig

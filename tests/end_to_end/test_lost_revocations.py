@@ -7,7 +7,7 @@ import pytest
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.operator.administration import Operator
-from mirelay.operator.replacement import replace_replica
+from mirelay.operator.recovery.replacement import replace_replica
 from mirelay.protocol.commands import ReportGate
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Role

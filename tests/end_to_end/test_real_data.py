@@ -9,7 +9,7 @@ from click.testing import CliRunner
 from mirelay.cli.main import main
 from mirelay.contributor.work import MIN_EXAMPLE_COUNT
 from mirelay.simulation.description import RunDescription
-from mirelay.tasks.thread_environment import create_thread_environment
+from mirelay.tasks.compute.thread_environment import create_thread_environment
 from tests.simulation.table_task import BATCH_SIZE, SCENARIO, write_table
 
 SETTINGS = SCENARIO | {

@@ -6,7 +6,7 @@ import threading
 import pytest
 
 from mirelay.client.mirrors import get_weights_key
-from mirelay.operator.archiving import archive_versions
+from mirelay.operator.stores.archiving import archive_versions
 from mirelay.protocol.errors import ErrorCode
 from mirelay.replica.blobs import rebuilder, served_files
 from mirelay.storage.snapshots import SnapshotCache

@@ -8,8 +8,8 @@ import sys
 import pytest
 
 from mirelay.operator.administration import Operator
-from mirelay.operator.layout import SIGNING_KEY_FILE
-from mirelay.operator.replacement import replace_replica
+from mirelay.operator.configuration.layout import SIGNING_KEY_FILE
+from mirelay.operator.recovery.replacement import replace_replica
 from mirelay.protocol.network import Role
 from mirelay.storage.keys import load_key
 from tests.end_to_end import test_staged_keys

@@ -8,7 +8,7 @@ import sys
 from blake3 import blake3
 
 from mirelay.cli.network.text import format_health
-from mirelay.operator.health import fetch_network_health
+from mirelay.operator.monitoring.health import fetch_network_health
 from mirelay.protocol.network import Role
 from mirelay.storage.blobs import get_blob_path
 from tests.support.faults import flip_bit

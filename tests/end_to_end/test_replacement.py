@@ -12,9 +12,13 @@ from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.account import fetch_account_status, join_network
 from mirelay.contributor.state import StateDirectory
-from mirelay.operator import replacement
 from mirelay.operator.administration import Operator
-from mirelay.operator.replacement import ReplacementError, replace_replica, replace_validator
+from mirelay.operator.recovery import replacement
+from mirelay.operator.recovery.replacement import (
+    ReplacementError,
+    replace_replica,
+    replace_validator,
+)
 from mirelay.protocol import commands, events
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.errors import ErrorCode, RequestError
@@ -172,7 +176,7 @@ async def test_replacement_keeps_the_majority_and_resumes_with_the_same_key(
 
 async def replace_stub_validator(*arguments):
     """The task "stub" cannot load a dataset. tests/operator/test_rotation.py tests that check."""
-    target = "mirelay.operator.replacement._Replacement.pack_secret_data"
+    target = "mirelay.operator.recovery.replacement._Replacement.pack_secret_data"
     with mock.patch(target, return_value=arguments[-1]):
         return await replace_validator(*arguments)
 

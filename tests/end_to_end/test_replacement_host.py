@@ -2,7 +2,7 @@
 
 import pytest
 
-from mirelay.operator.replacement import replace_replica
+from mirelay.operator.recovery.replacement import replace_replica
 from mirelay.protocol.network import Role
 
 

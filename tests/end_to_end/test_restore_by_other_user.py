@@ -4,7 +4,7 @@ import shutil
 
 from msgspec.structs import replace
 
-from mirelay.operator.backup import restore_backup
+from mirelay.operator.recovery.backup import restore_backup
 from mirelay.protocol.network import Role
 from tests.end_to_end.test_revocation import load_replica_config
 from tests.support.restores import back_up_network

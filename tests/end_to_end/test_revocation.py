@@ -18,11 +18,11 @@ from mirelay.contributor.account import join_network
 from mirelay.contributor.restores import accept_restore
 from mirelay.contributor.state import StateDirectory
 from mirelay.operator.administration import Operator
-from mirelay.operator.diagnosis import list_findings
-from mirelay.operator.health import fetch_network_health
-from mirelay.operator.layout import RESTORE_MARKER_FILE
-from mirelay.operator.payouts import export_payouts
-from mirelay.operator.replacement import ReplacementError, replace_replica
+from mirelay.operator.configuration.layout import RESTORE_MARKER_FILE
+from mirelay.operator.monitoring.diagnosis import list_findings
+from mirelay.operator.monitoring.health import fetch_network_health
+from mirelay.operator.payments.payouts import export_payouts
+from mirelay.operator.recovery.replacement import ReplacementError, replace_replica
 from mirelay.protocol import rules_versions
 from mirelay.protocol.commands import ActivateRules
 from mirelay.protocol.config_files import load_config

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.restores import find_restored_urls
-from mirelay.operator.replacement import replace_replica
+from mirelay.operator.recovery.replacement import replace_replica
 from mirelay.protocol.api import ReplicaStatus
 from mirelay.protocol.commands import SetPaused
 from mirelay.protocol.network import Role

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from mirelay.consensus.log_files import salvage_database
-from mirelay.operator.backup import create_backup, verify_backup
+from mirelay.operator.recovery.backup import create_backup, verify_backup
 from mirelay.replica.disk.data_directory import DataDirectory
 from tests.end_to_end import test_archive
 

@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from mirelay.operator.layout import SIGNING_KEY_FILE
+from mirelay.operator.configuration.layout import SIGNING_KEY_FILE
 from mirelay.storage.directories import stage_directory
 from tests.support.commands import run_mirelay_json
 
@@ -14,7 +14,8 @@ _PREFIX = """
 import asyncio, os, sys
 from pathlib import Path
 from mirelay.client.network_client import NetworkClient
-from mirelay.operator import administration, replacement
+from mirelay.operator import administration
+from mirelay.operator.recovery import replacement
 from mirelay.operator.genesis.directories import stage_network
 from mirelay.storage import directories
 operator, output = administration.Operator.load(Path(sys.argv[1])), Path(sys.argv[2])

@@ -10,7 +10,7 @@ from mirelay.consensus.log import LogWrite
 from mirelay.consensus.log_files import read_log
 from mirelay.consensus.log_store import SqliteLogStore
 from mirelay.consensus.messages import MAX_BATCH_ENTRIES
-from mirelay.operator.health import fetch_network_health
+from mirelay.operator.monitoring.health import fetch_network_health
 from mirelay.protocol import commands
 from mirelay.protocol.network import Role
 from mirelay.replica.disk.state_snapshots import SNAPSHOT_INTERVAL_COUNT

@@ -10,8 +10,8 @@ from mirelay.client.metric_files import MetricFiles
 from mirelay.client.mirrors import get_blob_key
 from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.client.transfers import upload_segment
-from mirelay.operator.object_store import ObjectStore
-from mirelay.operator.publishing import Publisher
+from mirelay.operator.stores.object_store import ObjectStore
+from mirelay.operator.stores.publishing import Publisher
 from mirelay.protocol.api import NO_TURN_ID
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.network import Role

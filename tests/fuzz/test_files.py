@@ -12,8 +12,8 @@ from mirelay.consensus.errors import InvalidMessageError
 from mirelay.consensus.log import HardState, LogWrite
 from mirelay.consensus.log_store import SqliteLogStore
 from mirelay.consensus.messages import Entry, decode_message, encode_message
+from mirelay.operator.configuration.specification import ReplicaSpecification
 from mirelay.operator.genesis.directories import write_network
-from mirelay.operator.specification import ReplicaSpecification
 from mirelay.protocol import tokens
 from mirelay.protocol.config_files import ConfigError, load_config
 from mirelay.protocol.network import Role

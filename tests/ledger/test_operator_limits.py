@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from mirelay.ledger.decisions import decide_command
 from mirelay.ledger.verification import verify_ledger
-from mirelay.operator.parameter_rules import check_parameter_rules
+from mirelay.operator.configuration.parameter_rules import check_parameter_rules
 from mirelay.protocol import commands
 from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.errors import RequestError

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from mirelay.operator.specification import ReplicaSpecification
+from mirelay.operator.configuration.specification import ReplicaSpecification
 from tests.support.models import create_specification
 
 TASK_SOURCE = """

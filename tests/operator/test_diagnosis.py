@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from mirelay.operator.diagnosis import CERTIFICATE_WARNING_S, list_findings
-from mirelay.operator.health import LedgerStop, NetworkHealth, ReplicaHealth
+from mirelay.operator.monitoring.diagnosis import CERTIFICATE_WARNING_S, list_findings
+from mirelay.operator.monitoring.health import LedgerStop, NetworkHealth, ReplicaHealth
 from mirelay.protocol import api
 from mirelay.protocol.pay import PayOutlook
 from tests.ledger.driver import MAX_UPLOAD_BYTES, create_genesis

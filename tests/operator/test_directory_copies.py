@@ -7,13 +7,13 @@ import sys
 
 import pytest
 
-from mirelay.operator.node_files import copy_private_data
+from mirelay.operator.configuration.node_files import copy_private_data
 from mirelay.protocol.config_files import ConfigError
 
 _KILLED_COPY_SOURCE = """
 import os, shutil, signal, sys
 from pathlib import Path
-from mirelay.operator.node_files import copy_private_data
+from mirelay.operator.configuration.node_files import copy_private_data
 
 shutil.copyfileobj = lambda *_: os.kill(os.getpid(), signal.SIGKILL)
 copy_private_data(*map(Path, sys.argv[1:]))

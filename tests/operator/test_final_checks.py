@@ -12,7 +12,7 @@ from mirelay.operator.genesis.creation import (
 )
 from mirelay.operator.genesis.phases import PhaseRunner
 from mirelay.protocol.config_files import ConfigError
-from mirelay.tasks.example_ids import count_shared_examples
+from mirelay.tasks.data.example_ids import count_shared_examples
 from mirelay.tasks.registry import load_task
 from tests.operator.regression_network import create_rows, write_regression_specification
 from tests.tasks.photo_files import write_photos

@@ -7,8 +7,8 @@ from torch import nn
 from torch.nn import functional
 
 from mirelay.operator.genesis.head import compute_features, find_head, fit_head
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import TrainingRecipe
+from mirelay.tasks.training.runner import ModelRunner
 
 
 class PointDataset:

@@ -4,13 +4,13 @@ import numpy as np
 import pytest
 from PIL import Image
 
-from mirelay.operator import secret_check
+from mirelay.operator.secret_data import secret_check
 from mirelay.protocol.config_files import ConfigError
 from mirelay.tasks.photos.dataset import PhotoDataset
 from mirelay.tasks.photos.decoding import create_thumbnail, decode_thumbnail
 from mirelay.tasks.photos.index import compute_photo_hash
 from mirelay.tasks.registry import load_task
-from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.training.runner import ModelRunner
 
 
 def test_directory_with_another_selection_of_photos_is_accepted(tmp_path, monkeypatch):

@@ -9,7 +9,7 @@ import pytest
 import safetensors.numpy
 from safetensors import SafetensorError
 
-from mirelay.operator.secret_check import stage_secret_file
+from mirelay.operator.secret_data.secret_check import stage_secret_file
 from mirelay.protocol.config_files import ConfigError
 from mirelay.tasks.registry import load_task
 from mirelay.validator.secret_data import load_secret_data

@@ -2,10 +2,10 @@ from pathlib import Path
 
 import pytest
 
+from mirelay.operator.configuration.parameter_rules import check_gate_timeout, check_parameter_rules
+from mirelay.operator.configuration.specification import NetworkSpecification
 from mirelay.operator.genesis.directories import estimate_network
-from mirelay.operator.handoff_budget import derive_handoff_budget
-from mirelay.operator.parameter_rules import check_gate_timeout, check_parameter_rules
-from mirelay.operator.specification import NetworkSpecification
+from mirelay.operator.genesis.handoff_budget import derive_handoff_budget
 from mirelay.weights.manifest import Manifest, TensorRole, TensorSpec
 
 

@@ -1,7 +1,11 @@
 import pytest
 from msgspec.structs import replace
 
-from mirelay.operator.health import ReplicaHealth, find_ledger_stop, mark_lagging_followers
+from mirelay.operator.monitoring.health import (
+    ReplicaHealth,
+    find_ledger_stop,
+    mark_lagging_followers,
+)
 from mirelay.protocol.api import RecoveryState, ReplicaStatus
 
 

@@ -8,6 +8,7 @@ import torch
 from msgspec.structs import replace
 from torch import nn
 
+from mirelay.operator.configuration.specification import NetworkSpecification
 from mirelay.operator.genesis.inputs import load_training_inputs
 from mirelay.operator.genesis.staging import stage_inputs
 from mirelay.operator.genesis.trained_modules import (
@@ -15,7 +16,6 @@ from mirelay.operator.genesis.trained_modules import (
     measure_block_costs,
     select_trained_modules,
 )
-from mirelay.operator.specification import NetworkSpecification
 from mirelay.protocol.config_files import ConfigError, load_config
 from tests.tasks.backbone_models import save_model
 from tests.tasks.photo_files import write_photos

@@ -1,8 +1,8 @@
 import msgspec
 import pytest
 
+from mirelay.operator.configuration.specification import ReplicaSpecification
 from mirelay.operator.genesis.creation import create_initial_model
-from mirelay.operator.specification import ReplicaSpecification
 from mirelay.protocol.config_files import ConfigError
 from mirelay.simulation.saved_model import load_initial_model, save_initial_model
 from mirelay.tasks.registry import load_task

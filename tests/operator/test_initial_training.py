@@ -1,14 +1,14 @@
 import numpy as np
 import pytest
 
+from mirelay.operator.configuration.specification import ReplicaSpecification
 from mirelay.operator.genesis import inputs
 from mirelay.operator.genesis.creation import create_initial_model
 from mirelay.operator.genesis.training import InitialTrainer
-from mirelay.operator.specification import ReplicaSpecification
 from mirelay.protocol.config_files import ConfigError
-from mirelay.tasks.recipe import create_recipe
-from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
-from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.training.recipe import create_recipe
+from mirelay.tasks.training.recipe_training import run_recipe_step, start_recipe_session
+from mirelay.tasks.training.runner import ModelRunner
 from tests.support.models import create_specification
 from tests.validation.offline_chain import ClusterDataset, ClusterTask
 

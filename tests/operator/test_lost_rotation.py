@@ -4,8 +4,8 @@ import shutil
 
 import pytest
 
-from mirelay.operator.health import fetch_network_health
-from mirelay.operator.rotation import rotate_secret_data
+from mirelay.operator.monitoring.health import fetch_network_health
+from mirelay.operator.secret_data.rotation import rotate_secret_data
 from mirelay.protocol.config_files import ConfigError
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS

@@ -8,8 +8,8 @@ from aiohttp.test_utils import TestServer
 from click.testing import CliRunner
 
 from mirelay.cli.mirror import mirror
-from mirelay.operator.archiving import archive_versions
-from mirelay.operator.object_store import ObjectStore
+from mirelay.operator.stores.archiving import archive_versions
+from mirelay.operator.stores.object_store import ObjectStore
 from tests.support.object_stores import serve_archive
 
 

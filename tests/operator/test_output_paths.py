@@ -9,10 +9,10 @@ import pytest
 
 from mirelay.cli.network import credits
 from mirelay.operator.administration import Operator
-from mirelay.operator.backup import create_backup, restore_backup, verify_backup
-from mirelay.operator.payout_files import Payment, encode_payments
-from mirelay.operator.payouts import PayoutExport
-from mirelay.operator.service_units import format_unit
+from mirelay.operator.configuration.service_units import format_unit
+from mirelay.operator.payments.payout_files import Payment, encode_payments
+from mirelay.operator.payments.payouts import PayoutExport
+from mirelay.operator.recovery.backup import create_backup, restore_backup, verify_backup
 from mirelay.protocol.network import Role
 from mirelay.storage.directories import stage_directory
 from tests.operator import test_backup_files

@@ -6,7 +6,12 @@ import io
 import pytest
 from msgspec.structs import replace
 
-from mirelay.operator.payout_files import Payment, PayoutError, encode_payments, load_payments
+from mirelay.operator.payments.payout_files import (
+    Payment,
+    PayoutError,
+    encode_payments,
+    load_payments,
+)
 
 NETWORK_ID = "a" * 64
 PAYMENTS = [

@@ -7,8 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from mirelay.ledger.machine import Ledger
-from mirelay.operator.payout_files import PayoutError, load_payments
-from mirelay.operator.payouts import WithdrawalTotals, compute_batch
+from mirelay.operator.payments.payout_files import PayoutError, load_payments
+from mirelay.operator.payments.payouts import WithdrawalTotals, compute_batch
 from mirelay.protocol import commands, events
 from mirelay.protocol.records import PayoutBatch
 from tests.ledger.driver import CONTRIBUTORS, OPERATOR, LedgerDriver, compute_hash, forge_entry

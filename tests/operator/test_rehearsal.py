@@ -2,11 +2,11 @@ import numpy as np
 import pytest
 
 from mirelay.cli.network.text import format_rehearsal
-from mirelay.operator.estimates import DailyEstimate, Quality, TrainingSummary
-from mirelay.operator.forecasts import Rehearsal, list_forecasts
 from mirelay.operator.genesis import inputs
+from mirelay.operator.genesis.estimates import DailyEstimate, Quality, TrainingSummary
 from mirelay.operator.genesis.training import InitialTrainer
-from mirelay.operator.offline_chain import OfflineChain
+from mirelay.operator.rehearsals.forecasts import Rehearsal, list_forecasts
+from mirelay.operator.rehearsals.offline_chain import OfflineChain
 from tests.support.commands import get_error_message, run_mirelay_json
 from tests.validation.offline_chain import ClusterDataset, ClusterTask
 

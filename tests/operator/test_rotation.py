@@ -6,13 +6,13 @@ import msgspec
 import numpy as np
 import pytest
 
-from mirelay.operator import rotation as rotation_module
-from mirelay.operator import secret_check
 from mirelay.operator.administration import Operator
+from mirelay.operator.configuration.layout import NetworkLayout
 from mirelay.operator.genesis.creation import initialize_network
-from mirelay.operator.layout import NetworkLayout
-from mirelay.operator.replacement import replace_validator
-from mirelay.operator.rotation import rotate_secret_data
+from mirelay.operator.recovery.replacement import replace_validator
+from mirelay.operator.secret_data import rotation as rotation_module
+from mirelay.operator.secret_data import secret_check
+from mirelay.operator.secret_data.rotation import rotate_secret_data
 from mirelay.protocol.config_files import ConfigError
 from mirelay.storage.directories import create_temporary_directory
 from mirelay.tasks.registry import load_task
@@ -146,7 +146,7 @@ async def test_partial_copy_uses_no_examples(network, monkeypatch, start):
         raise InterruptedError
 
     with monkeypatch.context() as patch:
-        patch.setattr("mirelay.operator.rotation.copy_private_data", copy_partially)
+        patch.setattr("mirelay.operator.secret_data.rotation.copy_private_data", copy_partially)
         with pytest.raises(InterruptedError):
             await rotate_rows(network, rows)
     rotation = await rotate_rows(network, rows[start:])

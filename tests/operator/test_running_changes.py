@@ -49,7 +49,7 @@ async def test_new_optimizer_gets_its_own_learning_rate(tmp_path):
 
 async def test_measurement_keeps_empty_label_counts(tmp_path, monkeypatch):
     async with run_regression_network(tmp_path) as network:
-        monkeypatch.setattr("mirelay.tasks.recipe_fitting.count_labels", lambda *_: (5, 5))
+        monkeypatch.setattr("mirelay.tasks.training.recipe_fitting.count_labels", lambda *_: (5, 5))
         change = await measure_recipe(network)
         assert change.current == change.previous
         assert (await measure_recipe(network, label_counts="[]")).current.label_counts == ()

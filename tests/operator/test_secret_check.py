@@ -5,7 +5,7 @@ import pytest
 
 from mirelay.operator.genesis.creation import check_network, create_initial_model
 from mirelay.operator.genesis.inputs import load_training_inputs
-from mirelay.operator.secret_check import load_secret_file
+from mirelay.operator.secret_data.secret_check import load_secret_file
 from mirelay.protocol.config_files import ConfigError
 from tests.operator.regression_network import create_rows, write_regression_specification
 

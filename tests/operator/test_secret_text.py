@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from mirelay.operator.secret_check import stage_committed_secret
+from mirelay.operator.secret_data.secret_check import stage_committed_secret
 from mirelay.protocol.config_files import ConfigError
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.text.dataset import TextDataset

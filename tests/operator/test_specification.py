@@ -10,8 +10,8 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from mirelay.operator.configuration.specification import NetworkSpecification, ReplicaSpecification
 from mirelay.operator.genesis.directories import write_network
-from mirelay.operator.specification import NetworkSpecification, ReplicaSpecification
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ValidatorConfig

@@ -6,17 +6,17 @@ import hashlib
 import pytest
 from msgspec.structs import replace
 
+from mirelay.operator.configuration.layout import NetworkLayout
+from mirelay.operator.configuration.specification import ReplicaSpecification
 from mirelay.operator.genesis import checks, creation
 from mirelay.operator.genesis.creation import check_network, initialize_network
 from mirelay.operator.genesis.inputs import compute_source_hash
-from mirelay.operator.layout import NetworkLayout
-from mirelay.operator.specification import ReplicaSpecification
 from mirelay.protocol.config_files import ConfigError, load_config
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ValidatorConfig
 from mirelay.tasks.registry import load_task
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import TaskError
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validator.secret_data import load_secret_data
 from mirelay.weights.snapshot import save_weights
 from tests.support.models import create_specification, create_stub_model

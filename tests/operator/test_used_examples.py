@@ -8,7 +8,7 @@ import torch
 from msgspec.structs import replace
 
 from mirelay.operator.genesis.creation import check_network, create_initial_model
-from mirelay.operator.used_examples import UsedExamples, require_disjoint_datasets
+from mirelay.operator.secret_data.used_examples import UsedExamples, require_disjoint_datasets
 from mirelay.protocol.config_files import ConfigError
 from mirelay.tasks.text.dataset import load_text
 from tests.operator.regression_network import write_regression_specification

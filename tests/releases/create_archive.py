@@ -23,11 +23,11 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.account import fetch_statement, withdraw_credits
 from mirelay.contributor.key_backup import encode_backup
 from mirelay.ledger.verification import LedgerVerificationError, verify_ledger
-from mirelay.operator.backup import create_backup
-from mirelay.operator.layout import NetworkLayout
-from mirelay.operator.payout_files import encode_payments
-from mirelay.operator.payouts import export_payouts
-from mirelay.operator.replacement import replace_replica, replace_validator
+from mirelay.operator.configuration.layout import NetworkLayout
+from mirelay.operator.payments.payout_files import encode_payments
+from mirelay.operator.payments.payouts import export_payouts
+from mirelay.operator.recovery.backup import create_backup
+from mirelay.operator.recovery.replacement import replace_replica, replace_validator
 from mirelay.protocol.commands import ArchiveVersions, FundPool, OpenChallenge, UpgradeRules
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.errors import RequestError

@@ -10,8 +10,8 @@ import tarfile
 import tempfile
 from pathlib import Path
 
-from mirelay.operator.payout_files import encode_payments
-from mirelay.operator.payouts import export_payouts
+from mirelay.operator.payments.payout_files import encode_payments
+from mirelay.operator.payments.payouts import export_payouts
 from mirelay.protocol import commands
 from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.network import Role

@@ -8,7 +8,7 @@ import pytest
 from mirelay.ledger.machine import Ledger
 from mirelay.ledger.rules.settlement import close_turn
 from mirelay.ledger.verification import LedgerVerificationError, verify_ledger
-from mirelay.operator.layout import NetworkLayout
+from mirelay.operator.configuration.layout import NetworkLayout
 from mirelay.protocol.entries import HeadStatement
 from mirelay.protocol.events import Transfer
 from mirelay.protocol.records import Outcome

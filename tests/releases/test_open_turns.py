@@ -12,7 +12,7 @@ from mirelay.client.exports import export_ledger
 from mirelay.client.network_client import NetworkClient
 from mirelay.consensus.log_files import read_log
 from mirelay.ledger.verification import LedgerVerificationError, verify_ledger
-from mirelay.operator.layout import NetworkLayout
+from mirelay.operator.configuration.layout import NetworkLayout
 from mirelay.protocol.entries import compute_entry_hash
 from mirelay.protocol.signing import SigningKey
 from mirelay.replica.entry_reader import EntryReader, read_genesis_entry

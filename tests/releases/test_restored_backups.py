@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from mirelay.contributor.state import StateDirectory
-from mirelay.operator.layout import NetworkLayout
+from mirelay.operator.configuration.layout import NetworkLayout
 from mirelay.protocol.network import Role
 from mirelay.protocol.rules_versions import MIN_RULES_VERSION
 from tests.releases.create_archive import ACCOUNT_NAMES, REPLICA_COUNT

@@ -12,8 +12,8 @@ from mirelay.consensus.log import LogLoss, LogWrite, WriteId
 from mirelay.consensus.log_loss import record_log_loss
 from mirelay.consensus.log_store import SqliteLogStore
 from mirelay.ledger.verification import verify_ledger
-from mirelay.operator.backup import restore_backup
-from mirelay.operator.layout import NetworkLayout
+from mirelay.operator.configuration.layout import NetworkLayout
+from mirelay.operator.recovery.backup import restore_backup
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.rules_versions import MIN_RULES_VERSION
 from mirelay.protocol.signing import SigningKey

@@ -22,9 +22,9 @@ from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.key_backup import decode_backup
 from mirelay.contributor.state import StateDirectory
 from mirelay.ledger.verification import verify_ledger
-from mirelay.operator.backup import restore_backup, verify_backup
-from mirelay.operator.layout import NetworkLayout, save_invite
-from mirelay.operator.payouts import export_payouts
+from mirelay.operator.configuration.layout import NetworkLayout, save_invite
+from mirelay.operator.payments.payouts import export_payouts
+from mirelay.operator.recovery.backup import restore_backup, verify_backup
 from mirelay.protocol import commands, events
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.entries import (

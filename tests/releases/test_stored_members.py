@@ -10,7 +10,7 @@ from mirelay.client.exports import export_ledger
 from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.account import fetch_statement, withdraw_credits
 from mirelay.contributor.state import StateDirectory
-from mirelay.operator.layout import NetworkLayout
+from mirelay.operator.configuration.layout import NetworkLayout
 from mirelay.protocol.network import Role
 from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.replica.disk.trust import DataLossError

@@ -11,8 +11,8 @@ import pytest
 from mirelay.client.exports import export_ledger
 from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.ledger.verification import verify_ledger
-from mirelay.operator.layout import NetworkLayout
-from mirelay.operator.payouts import export_payouts
+from mirelay.operator.configuration.layout import NetworkLayout
+from mirelay.operator.payments.payouts import export_payouts
 from mirelay.protocol import commands
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.network import Role

@@ -6,7 +6,7 @@ import pytest
 
 from mirelay.operator.recipes import change_recipe
 from mirelay.protocol.config_files import ConfigError
-from mirelay.tasks.pinning import load_pinned_task
+from mirelay.tasks.custom.pinning import load_pinned_task
 from mirelay.validation.public_limits import adapt_limits
 from mirelay.validation.turn_settings import load_turn_settings
 from tests.releases.test_stored_data import (

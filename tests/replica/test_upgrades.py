@@ -3,8 +3,8 @@
 import pytest
 
 from mirelay.client import network_client
-from mirelay.operator.diagnosis import list_findings
-from mirelay.operator.health import fetch_network_health
+from mirelay.operator.monitoring.diagnosis import list_findings
+from mirelay.operator.monitoring.health import fetch_network_health
 from mirelay.protocol import reasons, rules_versions
 from mirelay.protocol.commands import ActivateRules
 from mirelay.protocol.config_files import load_config

@@ -16,8 +16,8 @@ from mirelay.simulation.baselines.runs import load_scenario_task, run_pooled, ru
 from mirelay.simulation.performance.hardware import draw_cpu_speed
 from mirelay.simulation.preparation import prepare_inputs
 from mirelay.simulation.scenario import Scenario
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import TrainingRecipe
+from mirelay.tasks.training.runner import ModelRunner
 from tests.simulation.table_task import BATCH_SIZE, SCENARIO, RegressionTask, write_table
 
 

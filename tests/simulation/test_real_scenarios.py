@@ -10,8 +10,8 @@ from mirelay.simulation.baselines.runs import load_scenario_task
 from mirelay.simulation.baselines.training import count_turn_examples
 from mirelay.simulation.scenario import PROTOCOL_BEHAVIORS, Scenario
 from mirelay.simulation.strategies.registry import BUILT_IN_STRATEGIES
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import LabelFlippingTask
+from mirelay.tasks.training.runner import ModelRunner
 
 SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios" / "real"
 

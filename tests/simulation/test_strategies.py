@@ -20,7 +20,7 @@ from mirelay.simulation.strategies.registry import (
 from mirelay.simulation.strategies.strategy import StrategyContext, StrategyError
 from mirelay.simulation.strategies.training import train_weights
 from mirelay.simulation.strategies.wrong_labels import find_target_class
-from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.evidence import measure_attack
 from mirelay.validation.findings import ReasonCode
 from mirelay.validation.public_checks import check_public_limits, measure_delta

@@ -18,10 +18,10 @@ from mirelay.simulation.data.subsets import (
 )
 from mirelay.simulation.observers.scoring import ScoringSet
 from mirelay.tasks import task as protocols
-from mirelay.tasks.model_state import write_weights
+from mirelay.tasks.models.model_state import write_weights
 from mirelay.tasks.registry import find_task_source, load_task
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
+from mirelay.tasks.training.runner import ModelRunner
 from tests.simulation.table_task import RegressionTask, write_table
 from tests.tasks.example_tasks import create_dataset
 from tests.tasks.photo_files import write_photos

@@ -3,9 +3,9 @@
 import msgspec
 import numpy as np
 
+from mirelay.operator.configuration.specification import NetworkSpecification
 from mirelay.operator.genesis.model import InitialModel
-from mirelay.operator.specification import NetworkSpecification
-from mirelay.tasks.recipe import RecipeSettings
+from mirelay.tasks.training.recipe import RecipeSettings
 from mirelay.weights.manifest import Manifest, TensorRole, TensorSpec
 from mirelay.weights.model_weights import Weights
 

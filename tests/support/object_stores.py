@@ -12,7 +12,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
-from mirelay.operator.object_store import ObjectStore
+from mirelay.operator.stores.object_store import ObjectStore
 from mirelay.simulation.cluster.local import reserve_replicas
 from tests.support.waiting import wait_until
 

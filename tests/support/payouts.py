@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from mirelay.operator.payout_files import encode_payments
+from mirelay.operator.payments.payout_files import encode_payments
 
 
 class PaymentSystem:

@@ -5,8 +5,8 @@ import pytest
 import torch
 from PIL import Image, ImageOps
 
-from mirelay.tasks.imports import freeze_imports
-from mirelay.tasks.random_state import GlobalRandomState
+from mirelay.tasks.compute.imports import freeze_imports
+from mirelay.tasks.models.random_state import GlobalRandomState
 
 NATIVE_IMAGE_SIZE = 32
 MEAN, STD = (0.4, 0.5, 0.6), (0.2, 0.3, 0.25)

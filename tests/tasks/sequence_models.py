@@ -9,16 +9,16 @@ import torch
 from torch.nn import functional
 
 from mirelay.tasks.chat import conversion as chat_conversion
-from mirelay.tasks.checkpoint import load_checkpoint
-from mirelay.tasks.model_state import bind_weights
+from mirelay.tasks.models.checkpoint import load_checkpoint
+from mirelay.tasks.models.model_state import bind_weights
+from mirelay.tasks.models.random_state import GlobalRandomState
 from mirelay.tasks.pretrained.export import export_model
 from mirelay.tasks.pretrained.sources import ModelSource
-from mirelay.tasks.random_state import GlobalRandomState
-from mirelay.tasks.recipe import create_recipe
-from mirelay.tasks.recipe_training import start_recipe_session
 from mirelay.tasks.registry import load_task
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.speech import conversion as speech_conversion
+from mirelay.tasks.training.recipe import create_recipe
+from mirelay.tasks.training.recipe_training import start_recipe_session
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.weights.snapshot import save_weights
 from tests.tasks.backbone_models import import_library
 

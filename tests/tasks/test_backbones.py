@@ -8,15 +8,15 @@ import pytest
 import safetensors.torch
 import torch
 
-from mirelay.tasks.checkpoint import load_checkpoint
+from mirelay.tasks.models.checkpoint import load_checkpoint
 from mirelay.tasks.photos.backbones.conversion import import_model
 from mirelay.tasks.pretrained.export import export_model
 from mirelay.tasks.pretrained.sources import ModelSource, download_model
-from mirelay.tasks.recipe import create_recipe
-from mirelay.tasks.recipe_training import start_recipe_session
 from mirelay.tasks.registry import load_task
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import TaskError
+from mirelay.tasks.training.recipe import create_recipe
+from mirelay.tasks.training.recipe_training import start_recipe_session
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.weights.snapshot import save_weights
 from tests.tasks.backbone_models import (
     CLASS_NAMES,

@@ -10,18 +10,18 @@ import torch
 from torch.utils.checkpoint import checkpoint
 
 from mirelay.contributor import trainer
-from mirelay.tasks import backend_selection
-from mirelay.tasks.backend import REFERENCE_BACKEND, Backend
-from mirelay.tasks.backend_selection import (
+from mirelay.tasks.compute import backend_selection
+from mirelay.tasks.compute.backend import REFERENCE_BACKEND, Backend
+from mirelay.tasks.compute.backend_selection import (
     _has_fast_bfloat16,
     list_devices,
     select_evaluation_backend,
     select_training_backend,
 )
-from mirelay.tasks.device_transfers import DeviceTransferMode
+from mirelay.tasks.compute.device_transfers import DeviceTransferMode
 from mirelay.tasks.registry import load_task
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import TaskError
+from mirelay.tasks.training.runner import ModelRunner
 from tests.tasks.example_tasks import MaskedAutoencoderTask, VectorDataset
 
 DATASET = VectorDataset(1, 64)

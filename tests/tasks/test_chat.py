@@ -8,9 +8,9 @@ import safetensors.torch
 import torch
 
 from mirelay.tasks.chat import packing
-from mirelay.tasks.quality import measure_quality
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.task import TaskError
+from mirelay.tasks.training.quality import measure_quality
 from tests.tasks.backbone_models import import_library
 from tests.tasks.sequence_models import (
     TEMPLATE,

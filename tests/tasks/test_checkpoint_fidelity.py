@@ -8,10 +8,10 @@ import safetensors.torch
 import torch
 from torch import nn
 
-from mirelay.tasks.checkpoint import load_checkpoint
-from mirelay.tasks.random_state import GlobalRandomState
-from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.models.checkpoint import load_checkpoint
+from mirelay.tasks.models.random_state import GlobalRandomState
 from mirelay.tasks.task import TaskError, TrainingRecipe
+from mirelay.tasks.training.runner import ModelRunner
 from tests.tasks.backbone_models import (
     CLASS_NAMES,
     compute_library_logits,

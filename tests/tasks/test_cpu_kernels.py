@@ -6,8 +6,8 @@ import pytest
 import torch
 from torch.nn import functional
 
-from mirelay.tasks.backend import Backend
-from mirelay.tasks.recomputation import recompute_cheap_tensors
+from mirelay.tasks.compute.backend import Backend
+from mirelay.tasks.compute.recomputation import recompute_cheap_tensors
 
 TOLERANCES = {"float32": 1e-5, "bfloat16": 0.02}
 KEY_MASK = torch.arange(7) % 3 > 0
@@ -23,9 +23,9 @@ ATTENTION_OPTIONS = {
 
 @pytest.fixture(autouse=True)
 def optimize_small_tensors(monkeypatch):
-    monkeypatch.setattr("mirelay.tasks.cpu_kernels._MIN_PRODUCT_SIZE", 0)
-    monkeypatch.setattr("mirelay.tasks.recomputation._MIN_RECOMPUTED_SIZE", 0)
-    monkeypatch.setattr("mirelay.tasks.recomputation._MAX_STORED_BYTES", 500)
+    monkeypatch.setattr("mirelay.tasks.compute.cpu_kernels._MIN_PRODUCT_SIZE", 0)
+    monkeypatch.setattr("mirelay.tasks.compute.recomputation._MIN_RECOMPUTED_SIZE", 0)
+    monkeypatch.setattr("mirelay.tasks.compute.recomputation._MAX_STORED_BYTES", 500)
     torch.manual_seed(0)
 
 

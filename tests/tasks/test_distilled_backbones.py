@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 import torch
 
-from mirelay.tasks.random_state import GlobalRandomState
-from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.models.random_state import GlobalRandomState
+from mirelay.tasks.training.runner import ModelRunner
 from tests.tasks.backbone_models import (
     CLASS_NAMES,
     compute_library_logits,

@@ -9,7 +9,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from mirelay.tasks.example_ids import count_shared_examples
+from mirelay.tasks.data.example_ids import count_shared_examples
 from tests.tasks.backbone_models import import_library
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "distilgpt2"

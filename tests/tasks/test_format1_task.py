@@ -4,12 +4,12 @@ import numpy as np
 import pytest
 
 from mirelay.protocol.network import TaskSpecification
-from mirelay.tasks.pinning import load_pinned_task
-from mirelay.tasks.quality import measure_quality
-from mirelay.tasks.recipe import create_recipe
-from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
-from mirelay.tasks.runner import ModelRunner
-from mirelay.tasks.source import read_file_source
+from mirelay.tasks.custom.pinning import load_pinned_task
+from mirelay.tasks.custom.source import read_file_source
+from mirelay.tasks.training.quality import measure_quality
+from mirelay.tasks.training.recipe import create_recipe
+from mirelay.tasks.training.recipe_training import run_recipe_step, start_recipe_session
+from mirelay.tasks.training.runner import ModelRunner
 from tests.operator.regression_network import TASK_SOURCE, create_rows
 
 _LAYER_SOURCE = """

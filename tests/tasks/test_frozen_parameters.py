@@ -6,13 +6,13 @@ import safetensors.torch
 import torch
 from torch import nn
 
-from mirelay.operator.genesis_weights import write_genesis_weights
-from mirelay.tasks import widened_tensor
-from mirelay.tasks.backend import REFERENCE_BACKEND, Backend
-from mirelay.tasks.checkpoint import load_checkpoint
-from mirelay.tasks.runner import ModelRunner
+from mirelay.operator.genesis.weights import write_genesis_weights
+from mirelay.tasks.compute.backend import REFERENCE_BACKEND, Backend
+from mirelay.tasks.models import widened_tensor
+from mirelay.tasks.models.checkpoint import load_checkpoint
+from mirelay.tasks.models.widened_tensor import WidenedTensor
 from mirelay.tasks.task import TaskError, TrainingRecipe
-from mirelay.tasks.widened_tensor import WidenedTensor
+from mirelay.tasks.training.runner import ModelRunner
 
 INDICES = np.arange(32)
 

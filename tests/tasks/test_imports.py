@@ -5,7 +5,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from mirelay.tasks.imports import freeze_imports
+from mirelay.tasks.compute.imports import freeze_imports
 
 
 def test_only_a_new_module_freezes_objects_and_collection_always_resumes(monkeypatch):

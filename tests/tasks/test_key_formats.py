@@ -8,7 +8,7 @@ import pytest
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec, ed25519
 
-from mirelay.operator.secret_check import stage_committed_secret
+from mirelay.operator.secret_data.secret_check import stage_committed_secret
 from mirelay.protocol.config_files import ConfigError
 from mirelay.tasks.photos.decoding import SkipReason
 from mirelay.tasks.registry import load_task

@@ -4,14 +4,14 @@ import pytest
 import torch
 from torch import nn
 
-from mirelay.tasks.linear_kernels import MIN_WEIGHT_COUNT, use_onednn_kernels
+from mirelay.tasks.compute.linear_kernels import MIN_WEIGHT_COUNT, use_onednn_kernels
 
 INPUT_SIZE = 256
 
 
 @pytest.fixture
 def enable_on_avx2(monkeypatch):
-    monkeypatch.setattr("mirelay.tasks.linear_kernels.CPU_CAPABILITIES", ("AVX2", "AVX512"))
+    monkeypatch.setattr("mirelay.tasks.compute.linear_kernels.CPU_CAPABILITIES", ("AVX2", "AVX512"))
 
 
 @pytest.mark.parametrize("batch_shape", [(), (0,), (5,), (2, 3)])
@@ -38,7 +38,7 @@ def test_outputs_and_gradients_match_the_default_kernels(batch_shape, has_bias, 
 @pytest.mark.parametrize("capability", ["AVX2", "AVX512"])
 def test_onednn_runs_only_with_avx512(monkeypatch, capability):
     monkeypatch.setattr(torch.backends.cpu, "get_cpu_capability", lambda: capability)
-    monkeypatch.setattr("mirelay.tasks.linear_kernels.CPU_CAPABILITIES", ("AVX512",))
+    monkeypatch.setattr("mirelay.tasks.compute.linear_kernels.CPU_CAPABILITIES", ("AVX512",))
     layer = nn.Linear(INPUT_SIZE, MIN_WEIGHT_COUNT // INPUT_SIZE)
     use_onednn_kernels(layer)
     operation = layer(torch.ones(2, INPUT_SIZE)).grad_fn.name()

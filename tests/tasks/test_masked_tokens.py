@@ -5,8 +5,8 @@ import pytest
 import torch
 
 from mirelay.tasks.registry import load_task
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import TaskError
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.weights.manifest import TensorRole
 from tests.tasks.example_tasks import create_dataset
 

@@ -6,10 +6,10 @@ import psutil
 import pytest
 import torch
 
-from mirelay.tasks import memory_guard
+from mirelay.tasks.models import memory_guard
 from mirelay.tasks.registry import load_task
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import TaskError
+from mirelay.tasks.training.runner import ModelRunner
 from tests.tasks.backbone_models import save_model
 from tests.tasks.test_backbones import import_options
 

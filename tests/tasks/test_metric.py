@@ -10,8 +10,8 @@ from mirelay.tasks.metric.blob import decode_metric, encode_metric
 from mirelay.tasks.metric.covariance import CovarianceSum
 from mirelay.tasks.metric.measurement import measure_metric
 from mirelay.tasks.metric.metric import TensorMetric, create_euclidean_metric
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import TaskError, TrainingRecipe
+from mirelay.tasks.training.runner import ModelRunner
 
 INDICES = np.arange(128)
 

@@ -7,8 +7,8 @@ import pytest
 import torch
 from torch import nn
 
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import TrainingRecipe
+from mirelay.tasks.training.runner import ModelRunner
 
 INDICES = np.arange(64)
 

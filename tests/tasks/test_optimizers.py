@@ -3,10 +3,10 @@ import torch
 from torch import nn
 from torch.utils.flop_counter import FlopCounterMode
 
-from mirelay.tasks.backend import Backend
-from mirelay.tasks.input_whitening import InputWhitening
-from mirelay.tasks.optimizers import create_optimizer
-from mirelay.tasks.recipe import RecipeSettings
+from mirelay.tasks.compute.backend import Backend
+from mirelay.tasks.training.input_whitening import InputWhitening
+from mirelay.tasks.training.optimizers import create_optimizer
+from mirelay.tasks.training.recipe import RecipeSettings
 
 RECIPE = RecipeSettings(optimizer="muon", learning_rate=1.0)
 

@@ -6,10 +6,10 @@ import torch
 from torch.nn import functional
 
 from mirelay.tasks.photos.augmentation import augment_photos
-from mirelay.tasks.recipe import decode_recipe
-from mirelay.tasks.recipe_fitting import fit_recipe
 from mirelay.tasks.registry import load_task
-from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.training.recipe import decode_recipe
+from mirelay.tasks.training.recipe_fitting import fit_recipe
+from mirelay.tasks.training.runner import ModelRunner
 
 
 class BrightRegionDataset:

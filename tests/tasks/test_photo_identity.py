@@ -15,7 +15,7 @@ from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.state import StateDirectory
 from mirelay.contributor.work import WorkOptions
 from mirelay.contributor.worker import Worker
-from mirelay.tasks.example_ids import count_shared_examples
+from mirelay.tasks.data.example_ids import count_shared_examples
 from mirelay.tasks.photos import decoding
 from mirelay.tasks.photos.cache import get_cache_path, remove_cache
 from mirelay.tasks.photos.dataset import load_photos, write_pack

@@ -9,8 +9,8 @@ import torch
 
 from mirelay.tasks.photos.model_code import generate_model_code
 from mirelay.tasks.registry import load_task
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import TaskError
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.weights.snapshot import save_weights
 
 OPTIONS = {"preset": "micro", "image_size": 16, "patch_size": 8}

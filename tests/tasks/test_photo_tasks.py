@@ -6,12 +6,12 @@ import pytest
 import safetensors.torch
 import torch
 
-from mirelay.tasks.checkpoint import load_checkpoint
-from mirelay.tasks.example_ids import count_shared_examples, list_example_ids
+from mirelay.tasks.data.example_ids import count_shared_examples, list_example_ids
+from mirelay.tasks.models.checkpoint import load_checkpoint
 from mirelay.tasks.photos.options import PRESETS
 from mirelay.tasks.registry import load_task
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import TaskError
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.weights.snapshot import save_weights
 from tests.tasks.photo_files import create_image, write_photos
 
@@ -70,7 +70,7 @@ def test_memory_savings_do_not_change_the_trained_weights(tmp_path, monkeypatch)
     write_photos(tmp_path, range(8))
     expected_hashes = compute_trained_hashes(False)
     monkeypatch.setitem(PRESETS, "micro", PRESETS["micro"]._replace(max_stored_input_bytes=0))
-    monkeypatch.setattr("mirelay.tasks.session._MIN_EARLY_UPDATE_SIZE", 1000)
+    monkeypatch.setattr("mirelay.tasks.training.session._MIN_EARLY_UPDATE_SIZE", 1000)
     assert compute_trained_hashes(True) == expected_hashes
 
 

@@ -9,12 +9,12 @@ from unittest.mock import Mock
 import msgspec
 import pytest
 
+from mirelay.operator.configuration.specification import ReplicaSpecification
 from mirelay.operator.genesis import directories
-from mirelay.operator.specification import ReplicaSpecification
 from mirelay.protocol.network import TaskSpecification
-from mirelay.tasks.pinning import find_trusted_task_file, load_pinned_task
+from mirelay.tasks.custom.pinning import find_trusted_task_file, load_pinned_task
+from mirelay.tasks.custom.source_imports import compute_import_hashes
 from mirelay.tasks.registry import find_task_source
-from mirelay.tasks.source_imports import compute_import_hashes
 from mirelay.tasks.task import TaskError
 from tests.support.models import create_specification, create_stub_model
 

@@ -5,8 +5,8 @@ import pytest
 
 from mirelay.protocol.network import TaskSpecification
 from mirelay.protocol.types import BlobReference
-from mirelay.tasks.pinning import find_trusted_task_file, load_pinned_task
-from mirelay.tasks.source import read_file_source
+from mirelay.tasks.custom.pinning import find_trusted_task_file, load_pinned_task
+from mirelay.tasks.custom.source import read_file_source
 from mirelay.tasks.task import TaskError
 
 SOURCE = b"""\

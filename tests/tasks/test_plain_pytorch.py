@@ -10,9 +10,9 @@ from torch import nn
 from torch.nn.utils import parametrizations, prune
 from torch.utils.checkpoint import checkpoint
 
-from mirelay.tasks.backend import REFERENCE_BACKEND, Backend
-from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.compute.backend import REFERENCE_BACKEND, Backend
 from mirelay.tasks.task import TaskError, TrainingRecipe
+from mirelay.tasks.training.runner import ModelRunner
 
 WIDTH = 8
 INPUTS = torch.randn(12, 4, WIDTH, generator=torch.Generator().manual_seed(0))
@@ -26,13 +26,13 @@ pytestmark = pytest.mark.filterwarnings(
 
 @pytest.fixture(autouse=True)
 def optimize_small_tensors(monkeypatch):
-    monkeypatch.setattr("mirelay.tasks.session._MIN_EARLY_UPDATE_SIZE", WIDTH**2)
-    monkeypatch.setattr("mirelay.tasks.linear_kernels.MIN_WEIGHT_COUNT", WIDTH**2)
-    monkeypatch.setattr("mirelay.tasks.cpu_kernels._MIN_PRODUCT_SIZE", 0)
-    monkeypatch.setattr("mirelay.tasks.recomputation._MIN_RECOMPUTED_SIZE", 0)
-    monkeypatch.setattr("mirelay.tasks.recomputation._MAX_STORED_BYTES", 500)
-    monkeypatch.setattr("mirelay.tasks.linear_kernels.CPU_CAPABILITIES", ("AVX2", "AVX512"))
-    monkeypatch.setattr("mirelay.tasks.session._MIN_RECOMPUTING_PARAMETER_COUNT", 0)
+    monkeypatch.setattr("mirelay.tasks.training.session._MIN_EARLY_UPDATE_SIZE", WIDTH**2)
+    monkeypatch.setattr("mirelay.tasks.compute.linear_kernels.MIN_WEIGHT_COUNT", WIDTH**2)
+    monkeypatch.setattr("mirelay.tasks.compute.cpu_kernels._MIN_PRODUCT_SIZE", 0)
+    monkeypatch.setattr("mirelay.tasks.compute.recomputation._MIN_RECOMPUTED_SIZE", 0)
+    monkeypatch.setattr("mirelay.tasks.compute.recomputation._MAX_STORED_BYTES", 500)
+    monkeypatch.setattr("mirelay.tasks.compute.linear_kernels.CPU_CAPABILITIES", ("AVX2", "AVX512"))
+    monkeypatch.setattr("mirelay.tasks.training.session._MIN_RECOMPUTING_PARAMETER_COUNT", 0)
 
 
 class SequenceDataset:

@@ -7,14 +7,18 @@ import pytest
 import torch
 from msgspec.structs import replace
 
-from mirelay.tasks.backend import Backend
+from mirelay.tasks.compute.backend import Backend
 from mirelay.tasks.metric.measurement import measure_metric
 from mirelay.tasks.metric.settings import MetricSettings
-from mirelay.tasks.recipe import create_recipe
-from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session, train_recipe_turn
 from mirelay.tasks.registry import load_task
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import TaskError
+from mirelay.tasks.training.recipe import create_recipe
+from mirelay.tasks.training.recipe_training import (
+    run_recipe_step,
+    start_recipe_session,
+    train_recipe_turn,
+)
+from mirelay.tasks.training.runner import ModelRunner
 from tests.tasks.test_chat import import_chat
 from tests.tasks.test_recipe import ClusterDataset
 from tests.tasks.test_speech import import_speech
@@ -40,7 +44,7 @@ class Network:
 @pytest.mark.parametrize("optimizer", ["natural", "whitened-muon"])
 def test_small_update_lowers_the_loss_by_the_rate(optimizer, monkeypatch):
     # A large tensor must not be updated during the backward pass (F1210).
-    monkeypatch.setattr("mirelay.tasks.session._MIN_EARLY_UPDATE_SIZE", 1)
+    monkeypatch.setattr("mirelay.tasks.training.session._MIN_EARLY_UPDATE_SIZE", 1)
     network, indices = Network(optimizer=optimizer, learning_rate=0.001), np.arange(96)
     before, after = (
         network.runner.compute_losses(weights, DATASET, indices).mean()

@@ -9,12 +9,12 @@ import torch
 from torch import nn
 
 from mirelay.contributor.cache_filling import CacheFiller
-from mirelay.tasks import backend_selection
-from mirelay.tasks.model_state import bind_weights, create_manifest, read_weights
+from mirelay.tasks.compute import backend_selection
+from mirelay.tasks.models.model_state import bind_weights, create_manifest, read_weights
+from mirelay.tasks.models.random_state import GlobalRandomState
 from mirelay.tasks.photos.augmentation import select_views
 from mirelay.tasks.pretrained.prefix_cache import PrefixCache
 from mirelay.tasks.pretrained.tuning import configure_tuning
-from mirelay.tasks.random_state import GlobalRandomState
 from tests.tasks.backbone_models import save_model
 from tests.tasks.photo_files import create_image
 from tests.tasks.sequence_models import predict_text, train_weights

@@ -7,11 +7,11 @@ import pytest
 import torch
 from torch import nn
 
-from mirelay.tasks import private_training
-from mirelay.tasks.recipe import create_recipe, decode_recipe, encode_recipe
-from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import TaskError, TrainingRecipe
+from mirelay.tasks.training import private_training
+from mirelay.tasks.training.recipe import create_recipe, decode_recipe, encode_recipe
+from mirelay.tasks.training.recipe_training import run_recipe_step, start_recipe_session
+from mirelay.tasks.training.runner import ModelRunner
 
 EXAMPLE_COUNT, WIDTH = 100, 64
 INPUTS = torch.randn(EXAMPLE_COUNT, WIDTH, generator=torch.Generator().manual_seed(0)) + 1

@@ -9,14 +9,19 @@ from msgspec.structs import replace
 from torch import nn
 from torch.nn import functional
 
-from mirelay.tasks.distillation import add_distillation
-from mirelay.tasks.label_shift import count_labels
-from mirelay.tasks.recipe import RecipeSettings, create_recipe, decode_recipe, encode_recipe
-from mirelay.tasks.recipe_fitting import fit_recipe
-from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
 from mirelay.tasks.registry import load_task
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import TaskError
+from mirelay.tasks.training.distillation import add_distillation
+from mirelay.tasks.training.label_shift import count_labels
+from mirelay.tasks.training.recipe import (
+    RecipeSettings,
+    create_recipe,
+    decode_recipe,
+    encode_recipe,
+)
+from mirelay.tasks.training.recipe_fitting import fit_recipe
+from mirelay.tasks.training.recipe_training import run_recipe_step, start_recipe_session
+from mirelay.tasks.training.runner import ModelRunner
 from tests.tasks.example_tasks import MaskedAutoencoderTask, VectorDataset
 
 CLASS_COUNT = 4

@@ -4,8 +4,8 @@ import sys
 import pytest
 
 from mirelay.tasks.registry import load_task
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import TaskError
+from mirelay.tasks.training.runner import ModelRunner
 
 EXTERNAL_TASK = "tests.tasks.example_tasks:MaskedAutoencoderTask"
 
@@ -40,7 +40,7 @@ def test_invalid_task_error_names_the_cause(name, options, expected_message):
 def test_lightweight_modules_do_not_import_torch():
     program = (
         "import sys, mirelay.tasks.registry, mirelay.tasks.synthetic.image_options, "
-        "mirelay.cli.indexing, mirelay.tasks.pinning, mirelay.tasks.photos.index, "
+        "mirelay.cli.indexing, mirelay.tasks.custom.pinning, mirelay.tasks.photos.index, "
         "mirelay.validation.calibration; print('torch' in sys.modules)"
     )
     assert subprocess.check_output([sys.executable, "-c", program], text=True) == "False\n"

@@ -9,9 +9,9 @@ import pytest
 import torch
 
 from mirelay.tasks.registry import load_task
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
 from mirelay.tasks.task import TaskError, TrainingRecipe
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.weights.manifest import TensorRole
 from tests.tasks.example_tasks import MaskedAutoencoderTask, VectorDataset
 
@@ -65,9 +65,11 @@ def test_equal_seeds_give_equal_masks(runner):
 
 def test_slow_machine_completes_a_shorter_schedule(runner, monkeypatch):
     monkeypatch.setattr(
-        "mirelay.tasks.runner.time", SimpleNamespace(monotonic=itertools.count().__next__)
+        "mirelay.tasks.training.runner.time", SimpleNamespace(monotonic=itertools.count().__next__)
     )
-    with patch("mirelay.tasks.runner._compute_rate_factor", return_value=1.0) as compute_factor:
+    with patch(
+        "mirelay.tasks.training.runner._compute_rate_factor", return_value=1.0
+    ) as compute_factor:
         result = train_turn(runner, runner.create_initial_weights(0), time_limit_s=4)
     assert [call.args[0] for call in compute_factor.call_args_list] == [0, 0.25, 0.5, 0.75]
     assert (result.step_count, result.used_example_count) == (4, 256)
@@ -77,7 +79,10 @@ def test_cancelled_turn_does_not_affect_the_next(runner):
     parent = runner.create_initial_weights(0)
     expected = train_turn(runner, parent).weights.compute_hash()
     with (
-        patch("mirelay.tasks.runner._compute_rate_factor", side_effect=[1.0, InterruptedError]),
+        patch(
+            "mirelay.tasks.training.runner._compute_rate_factor",
+            side_effect=[1.0, InterruptedError],
+        ),
         pytest.raises(InterruptedError),
     ):
         train_turn(runner, parent)

@@ -5,9 +5,9 @@ import unicodedata
 
 import pytest
 
+from mirelay.tasks.data.selection import DataSelection
 from mirelay.tasks.photos.decoding import SkipReason
 from mirelay.tasks.photos.scanning import scan_directory
-from mirelay.tasks.selection import DataSelection
 
 PRIVATE_PATHS = [
     f"{name}/1.jpg"

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 import torch
 
-from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.training.runner import ModelRunner
 from tests.tasks.example_tasks import MaskedAutoencoderTask, VectorDataset
 
 DATASET = VectorDataset(1, 256)
@@ -16,7 +16,7 @@ def runner():
 
 @pytest.mark.parametrize("alpha", [0, 0.6, 1])
 def test_rebase_moves_the_scaled_delta_to_the_new_version(runner, alpha, monkeypatch):
-    monkeypatch.setattr("mirelay.tasks.model_state._REBASE_BLOCK_SIZE", 100)
+    monkeypatch.setattr("mirelay.tasks.models.model_state._REBASE_BLOCK_SIZE", 100)
     old, new = runner.create_initial_weights(0), runner.create_initial_weights(1)
     hashes = [version.compute_hash() for version in (old, new)]
     with runner.start_session(old, DATASET, INDICES, seed=0) as session:

@@ -2,7 +2,7 @@
 
 import pytest
 
-from mirelay.operator.secret_check import stage_committed_secret
+from mirelay.operator.secret_data.secret_check import stage_committed_secret
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.text.dataset import load_text, load_unfiltered_text
 from mirelay.tasks.text.secrets import has_secret

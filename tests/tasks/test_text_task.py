@@ -5,10 +5,10 @@ import pytest
 import safetensors.numpy
 import torch
 
-from mirelay.tasks.example_ids import count_shared_examples
+from mirelay.tasks.data.example_ids import count_shared_examples
 from mirelay.tasks.registry import load_task
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import TaskError
+from mirelay.tasks.training.runner import ModelRunner
 
 OPTIONS = {"sequence_length": 16, "width": 32, "depth": 1, "batch_size": 8, "learning_rate": 0.02}
 

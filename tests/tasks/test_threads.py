@@ -1,7 +1,7 @@
 import pytest
 import torch
 
-from mirelay.tasks.threads import limit_default_threads
+from mirelay.tasks.compute.threads import limit_default_threads
 
 
 @pytest.mark.parametrize(

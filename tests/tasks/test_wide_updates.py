@@ -4,11 +4,11 @@ import pytest
 import torch
 from torch import nn
 
-from mirelay.tasks.backend import Backend
+from mirelay.tasks.compute.backend import Backend
 from mirelay.tasks.metric.factor import Factor, create_diagonal_factor, orthonormalize_columns
 from mirelay.tasks.metric.metric import TensorMetric, create_euclidean_metric
-from mirelay.tasks.model_state import create_manifest
-from mirelay.tasks.preconditioned import MAX_ITERATED_WIDTH, PreconditionedOptimizer
+from mirelay.tasks.models.model_state import create_manifest
+from mirelay.tasks.training.preconditioned import MAX_ITERATED_WIDTH, PreconditionedOptimizer
 
 
 def create_factor(size, is_diagonal):

@@ -6,7 +6,7 @@ import functools
 import numpy as np
 
 from mirelay.operator.genesis.model import InitialModel
-from mirelay.operator.offline_chain import OfflineChain
+from mirelay.operator.rehearsals.offline_chain import OfflineChain
 from mirelay.simulation.strategies.registry import load_strategy
 from mirelay.simulation.strategies.strategy import LONG_VERSION_COUNT, StrategyContext
 from mirelay.tasks.metric.blob import encode_metric

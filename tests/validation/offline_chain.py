@@ -10,10 +10,10 @@ from torch import nn
 from torch.nn import functional
 
 from mirelay.tasks.metric.measurement import measure_metric
-from mirelay.tasks.recipe_fitting import fit_recipe
-from mirelay.tasks.recipe_training import train_recipe_turn
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import TrainingRecipe
+from mirelay.tasks.training.recipe_fitting import fit_recipe
+from mirelay.tasks.training.recipe_training import train_recipe_turn
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.public_checks import ROUNDING_TOLERANCE, check_public_limits, measure_delta
 from mirelay.validation.public_limits import adapt_limits
 from mirelay.validation.recent_copies import COPY_VERSION_COUNT

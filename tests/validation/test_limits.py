@@ -10,7 +10,7 @@ from torch import nn
 
 from mirelay.protocol.steering import Steering
 from mirelay.tasks.metric.metric import create_euclidean_metric
-from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.calibration import CalibrationError
 from mirelay.validation.findings import ReasonCode
 from mirelay.validation.public_limits import adapt_limits, decode_limits, encode_limits

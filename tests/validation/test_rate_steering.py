@@ -8,10 +8,10 @@ from msgspec.structs import replace
 
 from mirelay.protocol.steering import STEERING_INTERVAL
 from mirelay.tasks.metric.measurement import measure_metric
-from mirelay.tasks.recipe import create_recipe
-from mirelay.tasks.recipe_training import train_recipe_turn
 from mirelay.tasks.registry import load_task
-from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.training.recipe import create_recipe
+from mirelay.tasks.training.recipe_training import train_recipe_turn
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.rate_steering import (
     compute_rate_multiplier,
     find_initial_rate,

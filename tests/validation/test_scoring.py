@@ -11,7 +11,7 @@ import torch
 
 from mirelay.protocol.pay import LEVEL_MICROS
 from mirelay.tasks.metric.metric import create_euclidean_metric
-from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.delta_history import DeltaHistory
 from mirelay.validation.scoring import Measurement, measure_turn
 from mirelay.validation.secret_gradient import compute_secret_gradient

@@ -6,8 +6,8 @@ import torch
 from msgspec.structs import replace
 
 from mirelay.cli.sessions import MAX_CONSECUTIVE_REFUSAL_COUNT
-from mirelay.tasks.format1_task import wrap_format1_task
-from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.custom.format1_task import wrap_format1_task
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.findings import Finding, ReasonCode
 from mirelay.validation.group_harm import GroupMonitor
 from mirelay.validation.public_checks import has_low_confidence, interpolate_weights

@@ -10,8 +10,8 @@ from mirelay.client.errors import NetworkUnavailableError
 from mirelay.protocol import commands
 from mirelay.protocol.records import Archive
 from mirelay.tasks.metric.metric import create_euclidean_metric
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import TrainingRecipe
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.secret_gradient import SecretGradient
 from mirelay.validation.secret_sample import HashedWeights
 from mirelay.validator.audits import Auditor

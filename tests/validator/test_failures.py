@@ -9,7 +9,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from mirelay.operator.health import fetch_network_health
+from mirelay.operator.monitoring.health import fetch_network_health
 from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.records import Outcome
 from mirelay.validation.secret_checks import SecretChecker

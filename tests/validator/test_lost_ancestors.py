@@ -10,7 +10,7 @@ from mirelay.client.mirrors import get_blob_key
 from mirelay.client.network_client import NetworkClient
 from mirelay.ledger import lineage
 from mirelay.ledger.rules import archives
-from mirelay.operator import archiving
+from mirelay.operator.stores import archiving
 from mirelay.replica.blobs import checkpoint_manager, collector
 from mirelay.validation.secret_checks import SecretChecker
 from mirelay.validator import connection

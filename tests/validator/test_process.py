@@ -7,7 +7,7 @@ import pytest
 
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
-from mirelay.operator.health import fetch_network_health
+from mirelay.operator.monitoring.health import fetch_network_health
 from mirelay.protocol.commands import OpenChallenge, ReportGate
 from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.events import ChallengeClosed

@@ -6,9 +6,9 @@ import logging
 
 import pytest
 
-from mirelay.operator.layout import NetworkLayout
+from mirelay.operator.configuration.layout import NetworkLayout
 from mirelay.operator.recipes import change_recipe
-from mirelay.operator.rotation import rotate_secret_data
+from mirelay.operator.secret_data.rotation import rotate_secret_data
 from mirelay.protocol.config_files import ConfigError, load_config
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ValidatorConfig

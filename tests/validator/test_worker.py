@@ -4,7 +4,7 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
-from mirelay.tasks.backend import REFERENCE_BACKEND, Backend
+from mirelay.tasks.compute.backend import REFERENCE_BACKEND, Backend
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
 from mirelay.validator.worker import PausableRunner, Worker
@@ -21,7 +21,7 @@ def test_runner_waits_for_permission_before_every_batch():
 def test_large_model_is_evaluated_in_small_batches(tmp_path, monkeypatch):
     runner = PausableRunner(load_task("synthetic-images", TINY_TASK_OPTIONS), Mock())
     dataset = runner.task.load_dataset(write_dataset(tmp_path / "secret.json", 0, 1024))
-    monkeypatch.setattr("mirelay.tasks.runner._LARGE_PARAMETER_COUNT", 1)
+    monkeypatch.setattr("mirelay.tasks.training.runner._LARGE_PARAMETER_COUNT", 1)
     batches = runner.load_batches(dataset, np.arange(64))
     assert [len(item["labels"]) for item in batches] == [16] * 4
 

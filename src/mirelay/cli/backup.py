@@ -7,13 +7,13 @@ from rich.filesize import decimal as format_size
 
 from mirelay.cli.common import json_option, print_result
 from mirelay.cli.reissued_keys import keep_keys_option, require_reissued_keys
-from mirelay.operator.backup import (
+from mirelay.operator.recovery.backup import (
     BackupSummary,
     create_backup,
     restore_backup,
     verify_backup,
 )
-from mirelay.operator.backup_source import create_confirmed_backup
+from mirelay.operator.recovery.backup_source import create_confirmed_backup
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.node_config import ReplicaConfig
 

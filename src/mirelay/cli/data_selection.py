@@ -14,8 +14,8 @@ from mirelay.contributor.data_stamps import has_example_stamps, list_data_files
 from mirelay.contributor.selections import load_selection, save_selection
 from mirelay.contributor.state import StateDirectory
 from mirelay.protocol.network import TaskSpecification
+from mirelay.tasks.data.selection import DataSelection, get_parent_path, matches_any_pattern
 from mirelay.tasks.photos.scanning import scan_directory
-from mirelay.tasks.selection import DataSelection, get_parent_path, matches_any_pattern
 
 
 def store_patterns(

@@ -4,7 +4,7 @@ import os
 
 import click
 
-from mirelay.tasks.backend_environment import CHOICES, DEVICE_VARIABLE
+from mirelay.tasks.compute.backend_environment import CHOICES, DEVICE_VARIABLE
 
 
 def _set_device(context: click.Context, parameter: click.Parameter, device: str | None) -> None:

@@ -12,7 +12,7 @@ import click
 from mirelay.cli.common import configure_logging, get_reserved_output, report_expected_errors
 from mirelay.cli.output_watchdog import exit_if_output_is_blocked
 from mirelay.operator.threads import skip_unsafe_finalization
-from mirelay.tasks.imports import freeze_imports
+from mirelay.tasks.compute.imports import freeze_imports
 
 
 class _Subcommand(NamedTuple):

@@ -55,8 +55,8 @@ mirror.add_command(set_mirrors)
 def publish_head(store: str, invite: str, is_following: bool, as_json: bool) -> None:
     """Copy what a newcomer downloads to STORE."""
     _require_extra()
-    from mirelay.operator.object_store import ObjectStore
-    from mirelay.operator.publishing import Publisher
+    from mirelay.operator.stores.object_store import ObjectStore
+    from mirelay.operator.stores.publishing import Publisher
 
     async def run_publisher() -> dict[str, int]:
         async with NetworkClient(decode_invite(invite)) as client:
@@ -120,8 +120,8 @@ def archive_old_versions(
             f"the only copy. Got {len(locations)} stores and {len(set(urls))} different URLs."
         )
     _require_extra()
-    from mirelay.operator.archiving import archive_versions, describe_failed_urls
-    from mirelay.operator.object_store import ObjectStore
+    from mirelay.operator.stores.archiving import archive_versions, describe_failed_urls
+    from mirelay.operator.stores.object_store import ObjectStore
 
     operator = Operator.load(directory)
     stores = {urls[0]: ObjectStore(locations[0]), urls[1]: ObjectStore(locations[1], "SECOND_")}

@@ -19,7 +19,7 @@ from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.client.task_files import fetch_task
 from mirelay.contributor.state import StateDirectory
 from mirelay.protocol.api import NetworkStatus
-from mirelay.tasks.recipe import RecipeSettings, decode_recipe
+from mirelay.tasks.training.recipe import RecipeSettings, decode_recipe
 
 
 class Comparison(msgspec.Struct, frozen=True):

@@ -11,7 +11,7 @@ from mirelay.protocol.config_files import load_config
 from mirelay.protocol.node_config import ValidatorConfig
 from mirelay.simulation.history import HistoryWriter
 from mirelay.simulation.recorder import ExchangeRecorder
-from mirelay.tasks.imports import freeze_imports
+from mirelay.tasks.compute.imports import freeze_imports
 
 
 class _PublicExchangeRecorder(ExchangeRecorder):

@@ -50,7 +50,7 @@ from mirelay.contributor.work import MIN_EXAMPLE_COUNT, InsufficientDataError, W
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import TaskSpecification
 from mirelay.protocol.records import Outcome, Turn, TurnState
-from mirelay.tasks.heap import use_single_arena
+from mirelay.tasks.compute.heap import use_single_arena
 
 # Unsuitable data or hardware fails every turn, so an unattended run stops.
 MAX_CONSECUTIVE_LOSS_COUNT = 3

@@ -20,8 +20,8 @@ from mirelay.simulation.machines.merging import merge_results
 from mirelay.simulation.machines.runner import run_machine
 from mirelay.simulation.scenario import Scenario
 from mirelay.storage.files import write_output
-from mirelay.tasks.backend_environment import CHOICES, PRECISION_VARIABLE
-from mirelay.tasks.imports import freeze_imports
+from mirelay.tasks.compute.backend_environment import CHOICES, PRECISION_VARIABLE
+from mirelay.tasks.compute.imports import freeze_imports
 
 _DEFAULTS = Scenario()
 _MAX_PRINTED_VIOLATION_COUNT = 20
@@ -226,7 +226,7 @@ def _run_and_report(
         report_path.parent.mkdir(parents=True, exist_ok=True)
     # Calibration and the ideal relay must run at the speed of a contributor.
     os.environ.update(scenario.create_training_environment())
-    logging.getLogger("mirelay.tasks.backend_selection").setLevel(logging.WARNING)
+    logging.getLogger("mirelay.tasks.compute.backend_selection").setLevel(logging.WARNING)
     console.print(f"Files and logs are in {run_directory}", markup=False, soft_wrap=True)
     with freeze_imports():
         from mirelay.simulation.engine import run_scenario

@@ -10,8 +10,8 @@ from mirelay.cli.device_option import device_option
 from mirelay.cli.service_logging import log_format_option, use_log_format
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.node_config import ValidatorConfig
-from mirelay.tasks.imports import freeze_imports
-from mirelay.tasks.thread_environment import create_thread_environment
+from mirelay.tasks.compute.imports import freeze_imports
+from mirelay.tasks.compute.thread_environment import create_thread_environment
 from mirelay.validator.metrics import serve_metrics
 
 

@@ -12,7 +12,7 @@ from mirelay.cli.client_options import directory_option
 from mirelay.cli.common import exclusive_json_option
 from mirelay.cli.device_option import device_option
 from mirelay.protocol.types import MAX_INTEGER
-from mirelay.tasks.thread_environment import create_thread_environment
+from mirelay.tasks.compute.thread_environment import create_thread_environment
 
 _Command = TypeVar("_Command", bound=Callable[..., Any])
 

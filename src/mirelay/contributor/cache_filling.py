@@ -1,8 +1,8 @@
 """Computes the frozen layers before a turn. It imports torch, and every call blocks."""
 
-from mirelay.tasks.backend_selection import verify_training_backend
-from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.compute.backend_selection import verify_training_backend
 from mirelay.tasks.task import Dataset, Indices
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.weights.model_weights import Weights
 
 

@@ -7,7 +7,7 @@ import numpy as np
 
 from mirelay.contributor.state import StateError
 from mirelay.storage.files import write_file_atomically
-from mirelay.tasks.example_ids import ComparableDataset, list_example_ids
+from mirelay.tasks.data.example_ids import ComparableDataset, list_example_ids
 from mirelay.tasks.task import Dataset, ExampleIds
 
 

@@ -15,7 +15,7 @@ from mirelay.contributor.pay_forecast import save_collection_size
 from mirelay.contributor.selections import load_selection
 from mirelay.contributor.state import StateDirectory
 from mirelay.protocol.network import TaskSpecification
-from mirelay.tasks.pinning import find_trusted_task_file
+from mirelay.tasks.custom.pinning import find_trusted_task_file
 from mirelay.tasks.task import TaskError
 
 

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from mirelay.contributor.state import StateDirectory, StateError, StateFile
 from mirelay.storage.files import write_file_atomically
-from mirelay.tasks.selection import DataSelection, Review
+from mirelay.tasks.data.selection import DataSelection, Review
 
 _REVIEW_PATTERN = "review-*.json"
 

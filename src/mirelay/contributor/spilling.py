@@ -8,7 +8,7 @@ from pathlib import Path
 
 import numpy as np
 
-from mirelay.tasks.heap import release_freed_memory
+from mirelay.tasks.compute.heap import release_freed_memory
 from mirelay.weights.allocation import MAX_RECYCLED_BYTES
 from mirelay.weights.model_weights import Weights
 

@@ -34,24 +34,24 @@ from mirelay.contributor.work import (
     require_calibrated_steps,
 )
 from mirelay.protocol.network import TaskSpecification
-from mirelay.tasks.backend_selection import (
+from mirelay.tasks.compute.backend_selection import (
     list_devices,
     select_training_backend,
     verify_training_backend,
 )
-from mirelay.tasks.example_ids import list_example_ids, resolve_aliases
-from mirelay.tasks.heap import release_freed_memory, retain_freed_memory
-from mirelay.tasks.memory_guard import limit_model_memory
+from mirelay.tasks.compute.heap import release_freed_memory, retain_freed_memory
+from mirelay.tasks.compute.threads import limit_default_threads
+from mirelay.tasks.custom.pinning import load_pinned_task
+from mirelay.tasks.data.example_ids import list_example_ids, resolve_aliases
+from mirelay.tasks.data.selection import DataSelection
 from mirelay.tasks.metric.blob import decode_metric
 from mirelay.tasks.metric.metric import create_euclidean_metric
-from mirelay.tasks.pinning import load_pinned_task
-from mirelay.tasks.recipe import RecipeSettings
-from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
-from mirelay.tasks.runner import ModelRunner
-from mirelay.tasks.selection import DataSelection
-from mirelay.tasks.session import TrainingSession
+from mirelay.tasks.models.memory_guard import limit_model_memory
 from mirelay.tasks.task import Dataset, ExampleIds, Indices
-from mirelay.tasks.threads import limit_default_threads
+from mirelay.tasks.training.recipe import RecipeSettings
+from mirelay.tasks.training.recipe_training import run_recipe_step, start_recipe_session
+from mirelay.tasks.training.runner import ModelRunner
+from mirelay.tasks.training.session import TrainingSession
 from mirelay.validation.findings import EXCESS_REASON_CODES
 from mirelay.validation.public_checks import (
     check_public_limits,

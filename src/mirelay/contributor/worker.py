@@ -29,10 +29,10 @@ from mirelay.contributor.work import InsufficientDataError, TurnTerms, WorkOptio
 from mirelay.protocol.network import TaskSpecification
 from mirelay.protocol.records import Turn
 from mirelay.protocol.types import T
-from mirelay.tasks.example_ids import list_example_ids, resolve_aliases
-from mirelay.tasks.heap import use_single_arena
-from mirelay.tasks.pinning import find_trusted_task_file
-from mirelay.tasks.selection import DataSelection
+from mirelay.tasks.compute.heap import use_single_arena
+from mirelay.tasks.custom.pinning import find_trusted_task_file
+from mirelay.tasks.data.example_ids import list_example_ids, resolve_aliases
+from mirelay.tasks.data.selection import DataSelection
 from mirelay.tasks.task import TaskError
 
 if TYPE_CHECKING:

@@ -16,9 +16,7 @@ from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.generation_file import GenerationFile
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.restores import Restore, detect_restore, find_restored_urls
-from mirelay.operator.health import fetch_replica_health
-from mirelay.operator.key_epochs import commit_reissued_keys, reissue_member_keys
-from mirelay.operator.layout import (
+from mirelay.operator.configuration.layout import (
     CA_KEY_FILE,
     CONFIG_FILE,
     INVITE_FILE,
@@ -30,18 +28,20 @@ from mirelay.operator.layout import (
     load_invite,
     save_invite,
 )
-from mirelay.operator.minimum_turn import (
+from mirelay.operator.configuration.minimum_turn import (
     check_minimum_turn,
     load_minimum_turn_ms,
 )
-from mirelay.operator.parameter_rules import (
+from mirelay.operator.configuration.parameter_rules import (
     check_gate_timeout,
     check_parameter_rules,
     check_upload_size,
     check_upload_time,
     compute_default_slot_ms,
 )
+from mirelay.operator.monitoring.health import fetch_replica_health
 from mirelay.operator.preconditions import require_common_history, require_restorable_weights
+from mirelay.operator.recovery.key_epochs import commit_reissued_keys, reissue_member_keys
 from mirelay.protocol.commands import (
     AcceptRestore,
     ActivateRules,

@@ -3,7 +3,7 @@
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.mirrors import get_weights_key
 from mirelay.client.network_client import NetworkClient
-from mirelay.operator.health import fetch_replica_health
+from mirelay.operator.monitoring.health import fetch_replica_health
 
 
 async def require_common_history(client: NetworkClient) -> None:

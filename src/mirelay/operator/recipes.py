@@ -20,14 +20,14 @@ from mirelay.protocol.config_files import ConfigError, check_keys
 from mirelay.protocol.network import RecipeRecord
 from mirelay.protocol.steering import Steering
 from mirelay.storage.directories import create_temporary_directory
-from mirelay.tasks.pinning import load_pinned_task
-from mirelay.tasks.recipe import (
+from mirelay.tasks.custom.pinning import load_pinned_task
+from mirelay.tasks.task import Task
+from mirelay.tasks.training.recipe import (
     OPTIMIZER_SPECIFIC_KEYS,
     RecipeSettings,
     decode_recipe,
     encode_recipe,
 )
-from mirelay.tasks.task import Task
 from mirelay.validation.public_limits import decode_limits, encode_limits
 from mirelay.validation.turn_settings import load_turn_settings
 
@@ -101,11 +101,11 @@ async def _measure_recipe(
 ) -> tuple[RecipeSettings, str]:
     """Return the completed recipe and its encoded limits."""
     # Imported here, because they load torch.
-    from mirelay.operator.secret_check import load_secret_file
+    from mirelay.operator.secret_data.secret_check import load_secret_file
     from mirelay.tasks.metric.blob import decode_metric
     from mirelay.tasks.metric.metric import create_euclidean_metric
-    from mirelay.tasks.recipe_fitting import fit_recipe
-    from mirelay.tasks.runner import ModelRunner
+    from mirelay.tasks.training.recipe_fitting import fit_recipe
+    from mirelay.tasks.training.runner import ModelRunner
     from mirelay.validation.rate_steering import find_initial_rate
     from mirelay.validation.references import measure_limits
 

@@ -14,7 +14,7 @@ from mirelay.client.concurrency import run_until_first_exit
 from mirelay.client.exports import export_ledger
 from mirelay.client.network_client import NetworkClient
 from mirelay.operator.administration import Operator
-from mirelay.operator.health import fetch_network_health
+from mirelay.operator.monitoring.health import fetch_network_health
 from mirelay.protocol.network import Role
 from mirelay.simulation.actors.accounts import Accounts
 from mirelay.simulation.actors.pool import PoolObserver

@@ -11,14 +11,18 @@ import torch
 from msgspec.structs import replace
 
 from mirelay.operator.administration import Operator
+from mirelay.operator.configuration.layout import CERTIFICATE_FILE, TLS_KEY_FILE, NetworkLayout
+from mirelay.operator.configuration.specification import (
+    LOOPBACK_HOST,
+    NetworkSpecification,
+    ReplicaSpecification,
+)
 from mirelay.operator.genesis.creation import create_initial_model
 from mirelay.operator.genesis.directories import write_network
+from mirelay.operator.genesis.handoff_budget import derive_handoff_budget
 from mirelay.operator.genesis.model import InitialModel
 from mirelay.operator.genesis.phases import PhaseRunner, ProgressCallback
 from mirelay.operator.genesis.staging import import_pretrained_model
-from mirelay.operator.handoff_budget import derive_handoff_budget
-from mirelay.operator.layout import CERTIFICATE_FILE, TLS_KEY_FILE, NetworkLayout
-from mirelay.operator.specification import LOOPBACK_HOST, NetworkSpecification, ReplicaSpecification
 from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.network import Role
 from mirelay.protocol.tls import NodeIdentity, issue_certificate
@@ -47,8 +51,8 @@ from mirelay.simulation.scenario import (
     Scenario,
 )
 from mirelay.simulation.strategies.registry import check_strategy, load_strategy
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Task
+from mirelay.tasks.training.runner import ModelRunner
 
 DataWriter = SyntheticWriter | SplitWriter | SplitLinker
 

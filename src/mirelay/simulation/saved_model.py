@@ -3,17 +3,17 @@
 from pathlib import Path
 
 from mirelay.contributor.work import count_required_steps
-from mirelay.operator.genesis.inputs import compute_source_hash, load_dataset, load_specified_task
-from mirelay.operator.genesis.model import InitialModel
-from mirelay.operator.minimum_turn import (
+from mirelay.operator.configuration.minimum_turn import (
     load_minimum_turn_ms,
     save_minimum_turn_ms,
 )
-from mirelay.operator.specification import NetworkSpecification
+from mirelay.operator.configuration.specification import NetworkSpecification
+from mirelay.operator.genesis.inputs import compute_source_hash, load_dataset, load_specified_task
+from mirelay.operator.genesis.model import InitialModel
 from mirelay.protocol.config_files import ConfigError
-from mirelay.tasks.recipe import decode_recipe, encode_recipe
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import TaskError
+from mirelay.tasks.training.recipe import decode_recipe, encode_recipe
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.calibration import (
     CalibrationError,
 )

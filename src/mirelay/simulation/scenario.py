@@ -6,14 +6,14 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta
 
-from mirelay.operator.specification import ReplicaSpecification
+from mirelay.operator.configuration.specification import ReplicaSpecification
 from mirelay.protocol.types import Message, Natural, Positive
 from mirelay.simulation.baselines.settings import PooledSettings, ReferenceSettings, ThreadCount
 from mirelay.simulation.data.settings import DatasetSettings
 from mirelay.simulation.faults.settings import FaultSettings, NodeRole, get_affected_roles
 from mirelay.simulation.performance.settings import LightClientSettings, LinkSettings, Spread
-from mirelay.tasks.backend_environment import AUTOMATIC, PRECISION_VARIABLE
-from mirelay.tasks.thread_environment import create_thread_environment
+from mirelay.tasks.compute.backend_environment import AUTOMATIC, PRECISION_VARIABLE
+from mirelay.tasks.compute.thread_environment import create_thread_environment
 
 # Behaviors of an account. Every other behavior is the name of a weight strategy.
 HONEST = "honest"

@@ -5,11 +5,11 @@ from typing import Protocol, runtime_checkable
 from torch import nn
 
 from mirelay.protocol.network import TaskSpecification
-from mirelay.tasks.pinning import load_pinned_task
+from mirelay.tasks.compute.threads import limit_default_threads
+from mirelay.tasks.custom.pinning import load_pinned_task
 from mirelay.tasks.registry import MODEL_IMPORTERS
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Batch, Task, TaskError
-from mirelay.tasks.threads import limit_default_threads
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.weights.model_weights import Weights
 
 

@@ -7,7 +7,7 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
-from mirelay.tasks.source import TaskSource, read_file_source, read_module_source
+from mirelay.tasks.custom.source import TaskSource, read_file_source, read_module_source
 from mirelay.tasks.task import Task, TaskError, TrainingRecipe
 
 TEXT_TASK_NAME = "next-byte"

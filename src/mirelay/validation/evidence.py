@@ -9,8 +9,8 @@ from numpy.typing import NDArray
 
 from mirelay.protocol.records import Version
 from mirelay.protocol.rules_versions import MAX_RULES_VERSION
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset, Evidence, EvidenceError, EvidenceTask, Indices
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.tasks.trigger import Trigger
 from mirelay.validation.secret_sample import MIN_SECRET_EXAMPLE_COUNT
 from mirelay.weights.model_weights import Weights

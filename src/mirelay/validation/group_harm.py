@@ -8,8 +8,8 @@ from collections.abc import Callable
 
 import numpy as np
 
-from mirelay.tasks.runner import Losses
 from mirelay.tasks.task import Dataset, GroupedDataset, Indices
+from mirelay.tasks.training.runner import Losses
 
 _MAX_HARM, _MIN_HARM = 0.8, 0.2
 _SUSPECT_COUNT = 3

@@ -5,7 +5,7 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
-from mirelay.tasks.recipe import RecipeSettings
+from mirelay.tasks.training.recipe import RecipeSettings
 from mirelay.validation.calibration import CalibrationError
 
 DEFAULT_BITS_PER_PARAMETER = 2.25

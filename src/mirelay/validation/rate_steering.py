@@ -10,10 +10,10 @@ from msgspec.structs import replace
 from mirelay.protocol.steering import STEERING_INTERVAL
 from mirelay.tasks.metric.measurement import measure_metric
 from mirelay.tasks.metric.metric import Metric
-from mirelay.tasks.recipe import RecipeSettings
-from mirelay.tasks.recipe_training import train_recipe_turn
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset, Indices
+from mirelay.tasks.training.recipe import RecipeSettings
+from mirelay.tasks.training.recipe_training import train_recipe_turn
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.weights.model_weights import Weights, average_weights
 
 METRIC_EXAMPLE_COUNT = 1024

@@ -7,10 +7,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from mirelay.tasks.metric.metric import Metric
-from mirelay.tasks.recipe import RecipeSettings
-from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset, GroupedDataset, Indices
+from mirelay.tasks.training.recipe import RecipeSettings
+from mirelay.tasks.training.recipe_training import run_recipe_step, start_recipe_session
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.public_limits import GateLimits
 from mirelay.validation.references import find_output_layer
 from mirelay.weights.model_weights import Weights

@@ -8,10 +8,10 @@ from typing import NamedTuple
 import numpy as np
 
 from mirelay.tasks.metric.metric import Metric
-from mirelay.tasks.recipe import RecipeSettings
-from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset
+from mirelay.tasks.training.recipe import RecipeSettings
+from mirelay.tasks.training.recipe_training import run_recipe_step, start_recipe_session
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.calibration import CalibrationError
 from mirelay.validation.public_checks import (
     compute_buffer_changes,

@@ -12,9 +12,9 @@ import torch
 
 from mirelay.protocol.pay import convert_to_score_micros
 from mirelay.tasks.metric.metric import Metric
-from mirelay.tasks.recipe import RecipeSettings
-from mirelay.tasks.runner import Losses, ModelRunner
 from mirelay.tasks.task import Dataset, Indices, LossFunction
+from mirelay.tasks.training.recipe import RecipeSettings
+from mirelay.tasks.training.runner import Losses, ModelRunner
 from mirelay.validation.delta_history import DeltaHistory, Sketch
 from mirelay.validation.public_checks import interpolate_weights
 from mirelay.validation.public_limits import GateLimits

@@ -10,8 +10,8 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 import torch
 
-from mirelay.tasks.runner import Losses, ModelRunner
 from mirelay.tasks.task import Dataset, Indices, TaskError
+from mirelay.tasks.training.runner import Losses, ModelRunner
 from mirelay.validation.findings import Finding, ReasonCode
 from mirelay.validation.group_harm import GroupMonitor
 from mirelay.validation.public_checks import Delta, has_low_confidence, interpolate_weights

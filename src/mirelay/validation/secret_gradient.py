@@ -7,10 +7,10 @@ import torch
 from torch import Tensor, nn
 from torch.nn import functional
 
-from mirelay.tasks.format1_task import Format1Task
-from mirelay.tasks.logits import transform_logits
-from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.custom.format1_task import Format1Task
 from mirelay.tasks.task import Batch, Dataset, Indices, LossFunction
+from mirelay.tasks.training.logits import transform_logits
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.weights.model_weights import FloatArray, Weights
 
 GRADIENT_INTERVAL = 8

@@ -5,8 +5,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from mirelay.tasks.runner import Losses, ModelRunner
 from mirelay.tasks.task import Dataset, Indices
+from mirelay.tasks.training.runner import Losses, ModelRunner
 from mirelay.weights.model_weights import Weights
 
 MIN_SECRET_EXAMPLE_COUNT = 1024

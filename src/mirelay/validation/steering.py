@@ -9,9 +9,9 @@ from msgspec.structs import replace
 from mirelay.protocol.steering import Steering
 from mirelay.protocol.types import to_micros
 from mirelay.tasks.metric.metric import Metric
-from mirelay.tasks.recipe import RecipeSettings
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset, TaskError
+from mirelay.tasks.training.recipe import RecipeSettings
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.calibration import CalibrationError
 from mirelay.validation.public_limits import GateLimits, encode_limits
 from mirelay.validation.rate_steering import steer_recipe

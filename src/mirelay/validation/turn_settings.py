@@ -4,8 +4,8 @@ from msgspec.structs import replace
 
 from mirelay.protocol.network import RecipeRecord
 from mirelay.protocol.steering import Steering
-from mirelay.tasks.recipe import RecipeSettings, create_recipe, decode_recipe
 from mirelay.tasks.task import Task
+from mirelay.tasks.training.recipe import RecipeSettings, create_recipe, decode_recipe
 from mirelay.validation.public_limits import GateLimits, decode_limits
 
 

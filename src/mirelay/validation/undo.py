@@ -6,8 +6,8 @@ from typing import NamedTuple
 import numpy as np
 
 from mirelay.protocol.api import NO_TURN_ID, UndoTerms
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.weights.model_weights import Weights
 from mirelay.weights.segment import encode_turn
 

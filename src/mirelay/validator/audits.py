@@ -15,7 +15,7 @@ from mirelay.protocol.commands import ReportAudit
 from mirelay.protocol.records import Turn, Version
 from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.tasks.metric.metric import Metric
-from mirelay.tasks.recipe import RecipeSettings
+from mirelay.tasks.training.recipe import RecipeSettings
 from mirelay.validation.delta_history import DeltaHistory
 from mirelay.validation.public_limits import GateLimits
 from mirelay.validation.scoring import measure_turn

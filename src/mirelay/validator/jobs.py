@@ -13,8 +13,8 @@ from mirelay.protocol.reasons import Reason
 from mirelay.protocol.records import Evaluation, Turn
 from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.protocol.types import T
-from mirelay.tasks.quality import measure_quality
 from mirelay.tasks.task import EvidenceError
+from mirelay.tasks.training.quality import measure_quality
 from mirelay.validation.public_checks import measure_delta
 from mirelay.validation.public_limits import GateLimits
 from mirelay.validation.secret_sample import select_evaluation_indices

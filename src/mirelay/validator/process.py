@@ -29,7 +29,7 @@ from mirelay.protocol.rules_versions import MIN_RULES_VERSION, UpgradeRequiredEr
 from mirelay.protocol.signing import SigningKey
 from mirelay.storage.files import lock_directory
 from mirelay.storage.keys import load_key
-from mirelay.tasks.heap import retain_freed_memory
+from mirelay.tasks.compute.heap import retain_freed_memory
 from mirelay.tasks.task import TaskError
 from mirelay.validator.audits import Auditor
 from mirelay.validator.connection import (

@@ -6,7 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from mirelay.protocol.config_files import ConfigError
-from mirelay.tasks.packs import convert_write_error
+from mirelay.tasks.data.packs import convert_write_error
 from mirelay.tasks.task import Dataset, Task
 
 

@@ -13,8 +13,8 @@ from mirelay.protocol.steering import Steering
 from mirelay.protocol.types import BlobReference
 from mirelay.tasks.metric.blob import decode_metric
 from mirelay.tasks.metric.metric import Metric, create_euclidean_metric
-from mirelay.tasks.recipe import RecipeSettings
 from mirelay.tasks.task import Task
+from mirelay.tasks.training.recipe import RecipeSettings
 from mirelay.validation.public_limits import GateLimits, adapt_limits
 from mirelay.validation.turn_settings import load_turn_settings
 from mirelay.weights.manifest import Manifest

@@ -15,11 +15,11 @@ from torch.utils._pytree import tree_leaves
 from mirelay.protocol.network import TaskSpecification
 from mirelay.protocol.node_config import ValidatorConfig
 from mirelay.protocol.types import T
-from mirelay.tasks.backend_selection import select_evaluation_backend
-from mirelay.tasks.pinning import load_pinned_task
-from mirelay.tasks.runner import Losses, ModelRunner
+from mirelay.tasks.compute.backend_selection import select_evaluation_backend
+from mirelay.tasks.compute.threads import limit_default_threads
+from mirelay.tasks.custom.pinning import load_pinned_task
 from mirelay.tasks.task import Batch, Dataset, Indices, Task
-from mirelay.tasks.threads import limit_default_threads
+from mirelay.tasks.training.runner import Losses, ModelRunner
 from mirelay.validation.public_limits import GateLimits
 from mirelay.validation.secret_checks import SecretChecker
 from mirelay.validation.secret_sample import select_evaluation_indices

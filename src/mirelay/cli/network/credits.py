@@ -15,8 +15,8 @@ from mirelay.cli.network.options import (
     describe_receipt,
 )
 from mirelay.operator.administration import Operator
-from mirelay.operator.payout_files import encode_payments
-from mirelay.operator.payouts import export_payouts
+from mirelay.operator.payments.payout_files import encode_payments
+from mirelay.operator.payments.payouts import export_payouts
 from mirelay.protocol.tokens import encode_voucher
 from mirelay.storage.files import write_output
 

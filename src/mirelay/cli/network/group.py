@@ -21,12 +21,12 @@ from mirelay.cli.network.text import (
     format_training,
 )
 from mirelay.operator.administration import Operator
-from mirelay.operator.diagnosis import fetch_conclusive_health, find_stall, list_findings
-from mirelay.operator.forecasts import list_forecasts
+from mirelay.operator.configuration.layout import NetworkLayout
+from mirelay.operator.configuration.parameter_rules import check_gate_timeout, check_parameter_rules
+from mirelay.operator.configuration.specification import NetworkSpecification
 from mirelay.operator.genesis.phases import PhaseRunner
-from mirelay.operator.layout import NetworkLayout
-from mirelay.operator.parameter_rules import check_gate_timeout, check_parameter_rules
-from mirelay.operator.specification import NetworkSpecification
+from mirelay.operator.monitoring.diagnosis import fetch_conclusive_health, find_stall, list_findings
+from mirelay.operator.rehearsals.forecasts import list_forecasts
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Role
 from mirelay.protocol.tokens import encode_invite
@@ -115,7 +115,7 @@ def print_rehearsal(
     """Predict the quality and the costs of SPECIFICATION from its own data. Creates no network."""
     phases = PhaseRunner(PhaseReporter().report_progress)
     with _open_specification(specification, phases) as settings:
-        from mirelay.operator.rehearsal import rehearse_network  # It loads torch.
+        from mirelay.operator.rehearsals.rehearsal import rehearse_network  # It loads torch.
 
         reporter = create_progress_reporter("Rehearsing")
         rehearsal, estimate = rehearse_network(

@@ -14,9 +14,9 @@ from mirelay.cli.network.options import (
     directory_option,
 )
 from mirelay.operator.administration import Operator
-from mirelay.operator.layout import CONFIG_FILE, SIGNING_KEY_FILE
-from mirelay.operator.replacement import replace_replica, replace_validator
-from mirelay.operator.specification import MAX_CERTIFICATE_DAYS
+from mirelay.operator.configuration.layout import CONFIG_FILE, SIGNING_KEY_FILE
+from mirelay.operator.configuration.specification import MAX_CERTIFICATE_DAYS
+from mirelay.operator.recovery.replacement import replace_replica, replace_validator
 from mirelay.protocol.network import Member
 from mirelay.protocol.tls import get_expiry_s, renew_certificate
 from mirelay.storage.files import write_file_atomically
@@ -73,7 +73,7 @@ def reissue_keys(operator: Operator) -> Output:
 def rotate_secret(secret_data: Path, directory: Path, as_json: bool) -> None:
     """Switch the validators to the new secret dataset SECRET_DATA, without a restart."""
     # Imported here, because it loads torch.
-    from mirelay.operator.rotation import rotate_secret_data
+    from mirelay.operator.secret_data.rotation import rotate_secret_data
 
     rotation = run_command(rotate_secret_data(directory, secret_data))
     lines = [

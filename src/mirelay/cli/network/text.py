@@ -7,10 +7,10 @@ from datetime import timedelta
 import msgspec
 from rich.filesize import decimal as format_size
 
-from mirelay.operator.diagnosis import Finding
-from mirelay.operator.estimates import DailyEstimate, Quality, TrainingSummary
-from mirelay.operator.forecasts import Forecast, Prediction, Rehearsal
-from mirelay.operator.health import NetworkHealth, ReplicaHealth
+from mirelay.operator.genesis.estimates import DailyEstimate, Quality, TrainingSummary
+from mirelay.operator.monitoring.diagnosis import Finding
+from mirelay.operator.monitoring.health import NetworkHealth, ReplicaHealth
+from mirelay.operator.rehearsals.forecasts import Forecast, Prediction, Rehearsal
 from mirelay.protocol.evaluations import describe_evaluation
 
 

@@ -21,7 +21,7 @@ from mirelay.protocol.pages import PaySummary
 from mirelay.protocol.pay import PayOutlook
 from mirelay.protocol.stalls import Stall
 from mirelay.protocol.types import Message
-from mirelay.tasks.available_memory import measure_available_memory_bytes
+from mirelay.tasks.compute.available_memory import measure_available_memory_bytes
 
 
 class ReadinessReport(Message, frozen=True):

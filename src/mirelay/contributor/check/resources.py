@@ -12,7 +12,7 @@ from mirelay.contributor.check import findings
 from mirelay.contributor.requirements import LimitError, Requirements
 from mirelay.contributor.spilling import measure_spilled_bytes
 from mirelay.contributor.state import StateDirectory
-from mirelay.tasks.available_memory import measure_available_memory_bytes
+from mirelay.tasks.compute.available_memory import measure_available_memory_bytes
 
 if sys.platform != "win32":
     import resource

@@ -13,11 +13,11 @@ from typing import NamedTuple
 import msgspec
 
 from mirelay.protocol.network import TaskSpecification
+from mirelay.tasks.data.selection import EXAMPLE_ID_BYTES, DataSelection, get_parent_path
 from mirelay.tasks.photos.decoding import SIGNATURE_BYTES, create_thumbnail, detect_format
 from mirelay.tasks.photos.index import EmptyIndexError, update_index
 from mirelay.tasks.photos.options import PHOTO_OPTION_TYPES, PhotoOptions
 from mirelay.tasks.photos.scanning import scan_directory
-from mirelay.tasks.selection import EXAMPLE_ID_BYTES, DataSelection, get_parent_path
 from mirelay.tasks.sequences.examples import Example, ExampleReader, is_pack
 from mirelay.tasks.sequences.options import SEQUENCE_SUFFIXES
 from mirelay.tasks.sequences.readers import create_reader

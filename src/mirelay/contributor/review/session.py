@@ -12,7 +12,7 @@ from mirelay.contributor.selections import load_selection, save_review
 from mirelay.contributor.state import StateDirectory
 from mirelay.protocol.network import TaskSpecification
 from mirelay.protocol.types import Message
-from mirelay.tasks.selection import Exclusion, Review, create_label
+from mirelay.tasks.data.selection import Exclusion, Review, create_label
 from mirelay.tasks.task import TaskError
 
 PAGE_SIZE = 96

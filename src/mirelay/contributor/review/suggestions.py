@@ -10,12 +10,12 @@ import torch
 
 from mirelay.contributor.review.session import ReviewSession
 from mirelay.protocol.network import TaskSpecification
+from mirelay.tasks.compute.threads import limit_default_threads
+from mirelay.tasks.custom.pinning import load_pinned_task
 from mirelay.tasks.photos.preset_tasks import PhotoClassTask
-from mirelay.tasks.pinning import load_pinned_task
 from mirelay.tasks.pretrained.task import PretrainedTask
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import TaskError
-from mirelay.tasks.threads import limit_default_threads
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.weights.model_weights import Weights
 
 _BATCH_SIZE = 16

@@ -2,16 +2,16 @@
 
 import numpy as np
 
+from mirelay.operator.configuration.specification import NetworkSpecification
 from mirelay.operator.genesis.inputs import TrainingInputs
-from mirelay.operator.secret_check import NonFiniteLossError, check_secret_losses
-from mirelay.operator.specification import NetworkSpecification
-from mirelay.operator.used_examples import require_disjoint_datasets
+from mirelay.operator.secret_data.secret_check import NonFiniteLossError, check_secret_losses
+from mirelay.operator.secret_data.used_examples import require_disjoint_datasets
 from mirelay.protocol.config_files import ConfigError
-from mirelay.tasks.example_ids import count_shared_examples
-from mirelay.tasks.recipe import create_recipe
-from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
+from mirelay.tasks.data.example_ids import count_shared_examples
 from mirelay.tasks.task import Dataset
 from mirelay.tasks.text.dataset import TextDataset
+from mirelay.tasks.training.recipe import create_recipe
+from mirelay.tasks.training.recipe_training import run_recipe_step, start_recipe_session
 from mirelay.validation.secret_sample import MIN_SECRET_EXAMPLE_COUNT
 from mirelay.weights.model_weights import Weights
 

@@ -11,6 +11,8 @@ from blake3 import blake3
 from msgspec.structs import asdict, replace
 
 import mirelay
+from mirelay.operator.configuration.layout import NetworkLayout
+from mirelay.operator.configuration.specification import NetworkSpecification
 from mirelay.operator.genesis import checks
 from mirelay.operator.genesis.directories import (
     estimate_network,
@@ -32,17 +34,15 @@ from mirelay.operator.genesis.staging import (
     pack_directory,
     stage_inputs,
 )
-from mirelay.operator.layout import NetworkLayout
-from mirelay.operator.secret_check import (
+from mirelay.operator.secret_data.secret_check import (
     list_checked_indices,
     stage_secret_file,
 )
-from mirelay.operator.specification import NetworkSpecification
-from mirelay.operator.used_examples import TRAINING_RECORD_NAME, UsedExamples
+from mirelay.operator.secret_data.used_examples import TRAINING_RECORD_NAME, UsedExamples
 from mirelay.storage.directories import PRIVATE_DIRECTORY_MODE
-from mirelay.tasks.backend_selection import select_training_backend
+from mirelay.tasks.compute.backend_selection import select_training_backend
+from mirelay.tasks.custom.source_imports import compute_import_hashes
 from mirelay.tasks.registry import find_task_source
-from mirelay.tasks.source_imports import compute_import_hashes
 from mirelay.weights.manifest import Manifest
 
 _SECRET_EXAMPLES_PER_TURN = 7, 3  # From one offline chain (journal/init-phases.md).

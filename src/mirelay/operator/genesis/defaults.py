@@ -5,7 +5,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from mirelay.operator.specification import NetworkSpecification
+from mirelay.operator.configuration.specification import NetworkSpecification
 from mirelay.protocol.config_files import ConfigError
 from mirelay.storage.directories import NEW_VOLUME_NAMES
 from mirelay.tasks.pretrained.errors import report_library_errors

@@ -9,22 +9,22 @@ from blake3 import blake3
 from msgspec import UNSET
 
 from mirelay.ledger.machine import create_genesis_entry
-from mirelay.operator.estimates import DailyEstimate, estimate_day
-from mirelay.operator.genesis.model import InitialModel
-from mirelay.operator.genesis.staging import find_cache_directory
-from mirelay.operator.genesis_weights import write_genesis_weights
-from mirelay.operator.handoff_budget import derive_handoff_budget
-from mirelay.operator.layout import (
+from mirelay.operator.configuration.layout import (
     NetworkLayout,
     OperatorConfig,
 )
-from mirelay.operator.minimum_turn import fit_default_timeout, save_minimum_turn_ms
-from mirelay.operator.node_files import NodeWriter
-from mirelay.operator.parameter_rules import (
+from mirelay.operator.configuration.minimum_turn import fit_default_timeout, save_minimum_turn_ms
+from mirelay.operator.configuration.node_files import NodeWriter
+from mirelay.operator.configuration.parameter_rules import (
     check_upload_size,
     check_upload_time,
 )
-from mirelay.operator.specification import NetworkSpecification
+from mirelay.operator.configuration.specification import NetworkSpecification
+from mirelay.operator.genesis.estimates import DailyEstimate, estimate_day
+from mirelay.operator.genesis.handoff_budget import derive_handoff_budget
+from mirelay.operator.genesis.model import InitialModel
+from mirelay.operator.genesis.staging import find_cache_directory
+from mirelay.operator.genesis.weights import write_genesis_weights
 from mirelay.protocol.network import Genesis, Member, Role, TaskSpecification
 from mirelay.protocol.node_config import Peer
 from mirelay.protocol.signing import SigningKey
@@ -33,10 +33,10 @@ from mirelay.protocol.tls import create_authority
 from mirelay.protocol.types import BlobReference, encode_canonical_json
 from mirelay.replica.disk.data_directory import initialize_data_directory
 from mirelay.storage.directories import stage_directory
-from mirelay.tasks.recipe import encode_recipe
+from mirelay.tasks.custom.source_imports import compute_import_hashes
 from mirelay.tasks.registry import find_task_source
 from mirelay.tasks.sequences.options import SEQUENCE_SUFFIXES
-from mirelay.tasks.source_imports import compute_import_hashes
+from mirelay.tasks.training.recipe import encode_recipe
 from mirelay.validation.public_limits import encode_limits
 from mirelay.weights.manifest import Manifest, TensorRole
 

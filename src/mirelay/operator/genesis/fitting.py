@@ -7,7 +7,10 @@ from functools import partial
 import numpy as np
 from msgspec.structs import replace
 
-from mirelay.operator.estimates import TrainingSummary
+from mirelay.operator.configuration.minimum_turn import fit_default_timeout
+from mirelay.operator.configuration.specification import NetworkSpecification
+from mirelay.operator.genesis.estimates import TrainingSummary
+from mirelay.operator.genesis.handoff_budget import derive_handoff_budget
 from mirelay.operator.genesis.head import find_head
 from mirelay.operator.genesis.inputs import TrainingInputs, compute_source_hash
 from mirelay.operator.genesis.metered_runner import TRAINING_COST
@@ -15,16 +18,13 @@ from mirelay.operator.genesis.model import InitialModel
 from mirelay.operator.genesis.phases import PhaseRunner
 from mirelay.operator.genesis.timing import TIMED_EXAMPLE_COUNT, measure_turn_steps
 from mirelay.operator.genesis.training import EVALUATION_EXAMPLE_COUNT, InitialTrainer
-from mirelay.operator.handoff_budget import derive_handoff_budget
-from mirelay.operator.minimum_turn import fit_default_timeout
-from mirelay.operator.specification import NetworkSpecification
 from mirelay.protocol.network import Parameters
-from mirelay.tasks.backend import Backend
+from mirelay.tasks.compute.backend import Backend
 from mirelay.tasks.metric.blob import decode_metric, encode_metric
 from mirelay.tasks.metric.measurement import measure_metric
 from mirelay.tasks.metric.metric import Metric
-from mirelay.tasks.recipe import RecipeSettings, create_recipe
-from mirelay.tasks.recipe_fitting import fit_recipe
+from mirelay.tasks.training.recipe import RecipeSettings, create_recipe
+from mirelay.tasks.training.recipe_fitting import fit_recipe
 from mirelay.validation.rate_steering import METRIC_EXAMPLE_COUNT, find_initial_rate
 from mirelay.validation.references import measure_limits
 from mirelay.weights.model_weights import Array, FloatArray, Weights

@@ -5,8 +5,8 @@ import torch
 from torch import Tensor, nn
 from torch.nn import functional
 
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Batch, ClassifierTask, Dataset, Indices
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.weights.model_weights import Weights
 
 _PENALTIES = [4.0**-exponent for exponent in range(-4, 6)]  # Of the weights' squared distance.

@@ -5,16 +5,16 @@ from typing import TYPE_CHECKING, NamedTuple
 
 import msgspec
 
-from mirelay.operator.specification import NetworkSpecification
+from mirelay.operator.configuration.specification import NetworkSpecification
 from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.types import encode_canonical_json
-from mirelay.tasks.recipe import create_recipe
 from mirelay.tasks.registry import find_task_source, load_task
 from mirelay.tasks.task import Dataset, Task, TaskError
+from mirelay.tasks.training.recipe import create_recipe
 from mirelay.weights.model_weights import Weights
 
 if TYPE_CHECKING:
-    from mirelay.tasks.runner import ModelRunner
+    from mirelay.tasks.training.runner import ModelRunner
 
 
 class TrainingInputs(NamedTuple):
@@ -30,7 +30,7 @@ def load_training_inputs(
 ) -> TrainingInputs:
     task, checkpoint = load_specified_task(specification), specification.checkpoint
     from mirelay.operator.genesis.metered_runner import MeteredRunner
-    from mirelay.tasks.checkpoint import load_checkpoint
+    from mirelay.tasks.models.checkpoint import load_checkpoint
 
     runner = MeteredRunner(task, add_cost)
     training_data = load_dataset(task, specification, "training_data")

@@ -6,9 +6,9 @@ from typing import Any
 from torch import Generator, Tensor, nn
 
 from mirelay.protocol.types import T
-from mirelay.tasks.runner import ModelRunner
-from mirelay.tasks.session import TrainingSession
 from mirelay.tasks.task import Batch, Dataset, Indices, Task
+from mirelay.tasks.training.runner import ModelRunner
+from mirelay.tasks.training.session import TrainingSession
 from mirelay.weights.model_weights import Weights
 
 TRAINING_COST = 3  # Of one example, in forward passes.

@@ -2,8 +2,8 @@
 
 from dataclasses import dataclass
 
-from mirelay.operator.estimates import TrainingSummary
-from mirelay.tasks.recipe import RecipeSettings
+from mirelay.operator.genesis.estimates import TrainingSummary
+from mirelay.tasks.training.recipe import RecipeSettings
 from mirelay.validation.public_limits import GateLimits
 from mirelay.weights.model_weights import Weights
 

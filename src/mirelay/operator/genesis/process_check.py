@@ -11,13 +11,13 @@ from pathlib import Path
 
 import numpy as np
 
+from mirelay.operator.configuration.specification import NetworkSpecification
 from mirelay.operator.genesis.inputs import TrainingInputs, load_specified_task
 from mirelay.operator.genesis.staging import create_work_directory
-from mirelay.operator.specification import NetworkSpecification
 from mirelay.protocol.config_files import ConfigError
-from mirelay.tasks.random_state import GlobalRandomState
-from mirelay.tasks.runner import Losses, ModelRunner
+from mirelay.tasks.models.random_state import GlobalRandomState
 from mirelay.tasks.task import Dataset
+from mirelay.tasks.training.runner import Losses, ModelRunner
 from mirelay.weights.model_weights import Weights
 from mirelay.weights.snapshot import load_weights, save_weights
 

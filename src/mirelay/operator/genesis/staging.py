@@ -12,18 +12,18 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from mirelay.operator.configuration.layout import TASK_FILE, get_initialization_record_directory
+from mirelay.operator.configuration.specification import NetworkSpecification
 from mirelay.operator.genesis.defaults import complete_specification
 from mirelay.operator.genesis.inputs import load_dataset, load_specified_task
-from mirelay.operator.layout import TASK_FILE, get_initialization_record_directory
-from mirelay.operator.specification import NetworkSpecification
 from mirelay.protocol.config_files import ConfigError
 from mirelay.storage.directories import record_temporary_paths
-from mirelay.tasks.packs import convert_write_error
+from mirelay.tasks.custom.source import read_file_source
+from mirelay.tasks.data.packs import convert_write_error
 from mirelay.tasks.pretrained.sources import ModelSource, download_model
-from mirelay.tasks.recipe import create_recipe
 from mirelay.tasks.registry import MODEL_IMPORTERS
-from mirelay.tasks.source import read_file_source
 from mirelay.tasks.task import PackingTask, Task, TaskError
+from mirelay.tasks.training.recipe import create_recipe
 
 _logger = logging.getLogger(__name__)
 

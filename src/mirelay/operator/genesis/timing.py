@@ -7,10 +7,10 @@ from typing import NamedTuple
 import numpy as np
 
 from mirelay.contributor.work import REQUIRED_STEP_MARGIN, count_required_steps
-from mirelay.tasks.recipe import RecipeSettings
-from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset
+from mirelay.tasks.training.recipe import RecipeSettings
+from mirelay.tasks.training.recipe_training import run_recipe_step, start_recipe_session
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.weights.model_weights import Weights
 
 TIMED_EXAMPLE_COUNT = 128

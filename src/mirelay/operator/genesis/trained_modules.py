@@ -7,7 +7,7 @@ import torch
 from torch import Tensor, nn
 from torch.utils.flop_counter import FlopCounterMode
 
-from mirelay.operator.specification import NetworkSpecification
+from mirelay.operator.configuration.specification import NetworkSpecification
 from mirelay.tasks.pretrained.tuning import list_blocks
 from mirelay.tasks.pretrained.verification import sample_indices
 from mirelay.tasks.task import Dataset, Task

@@ -7,14 +7,14 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec.structs import replace
 
-from mirelay.operator.estimates import Quality, TrainingSummary
+from mirelay.operator.genesis.estimates import Quality, TrainingSummary
 from mirelay.operator.genesis.head import compute_features, fit_head
 from mirelay.tasks.metric.metric import Metric
-from mirelay.tasks.quality import measure_quality
-from mirelay.tasks.recipe import RecipeSettings
-from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset, Indices
+from mirelay.tasks.training.quality import measure_quality
+from mirelay.tasks.training.recipe import RecipeSettings
+from mirelay.tasks.training.recipe_training import run_recipe_step, start_recipe_session
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.weights.model_weights import RunningMean, Weights
 
 # An evaluation follows each interval of steps. No interval has fewer examples than an evaluation.

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING
 from mirelay.contributor.host import Contributor
 from mirelay.protocol.api import PresenceReply, SlotState
 from mirelay.protocol.network import TaskSpecification
-from mirelay.tasks.imports import freeze_imports
+from mirelay.tasks.compute.imports import freeze_imports
 
 if TYPE_CHECKING:
     from mirelay.contributor.trainer import Trainer

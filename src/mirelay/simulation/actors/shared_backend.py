@@ -4,7 +4,7 @@ import gc
 from typing import ClassVar
 
 from mirelay.contributor.trainer import Trainer
-from mirelay.tasks.backend import Backend
+from mirelay.tasks.compute.backend import Backend
 from mirelay.weights.model_weights import Weights
 
 gc.freeze()  # Otherwise the collection after each account scans all of torch, for 0.2 s.

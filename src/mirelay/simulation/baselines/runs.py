@@ -18,11 +18,11 @@ from mirelay.simulation.history import PooledInterval, ReferenceTurn
 from mirelay.simulation.observers.scoring import ScoringSet
 from mirelay.simulation.performance.hardware import draw_cpu_speed
 from mirelay.simulation.scenario import Scenario
-from mirelay.tasks.backend_selection import select_training_backend
-from mirelay.tasks.recipe_training import start_recipe_session
+from mirelay.tasks.compute.backend_selection import select_training_backend
 from mirelay.tasks.registry import load_task
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset, Indices, Task
+from mirelay.tasks.training.recipe_training import start_recipe_session
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.weights.model_weights import Weights, average_weights
 
 AVERAGED_VERSION_COUNT = 8  # The export of commit 4cd41ba.

@@ -6,8 +6,8 @@ import msgspec
 from msgspec import Meta
 
 from mirelay.protocol.types import Message, Positive
-from mirelay.tasks.recipe import RecipeSettings, create_recipe
 from mirelay.tasks.task import Task
+from mirelay.tasks.training.recipe import RecipeSettings, create_recipe
 
 ThreadCount = Annotated[int, Meta(ge=1, le=256)]
 

@@ -11,8 +11,8 @@ from collections.abc import Iterator
 import numpy as np
 import torch
 
-from mirelay.tasks.linear_kernels import use_onednn_kernels
-from mirelay.tasks.model_state import create_manifest, read_weights, write_weights
+from mirelay.tasks.compute.linear_kernels import use_onednn_kernels
+from mirelay.tasks.models.model_state import create_manifest, read_weights, write_weights
 from mirelay.tasks.task import Dataset, Indices, Task, TrainingLossTask
 from mirelay.weights.model_weights import Weights
 

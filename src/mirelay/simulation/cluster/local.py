@@ -10,12 +10,12 @@ from pathlib import Path
 from typing import Self
 
 from mirelay.client.network_client import NetworkClient
-from mirelay.operator.health import fetch_replica_health, find_common_leader
-from mirelay.operator.layout import NetworkLayout
-from mirelay.operator.specification import ReplicaSpecification
+from mirelay.operator.configuration.layout import NetworkLayout
+from mirelay.operator.configuration.specification import ReplicaSpecification
+from mirelay.operator.monitoring.health import fetch_replica_health, find_common_leader
 from mirelay.protocol.network import Role
 from mirelay.simulation.cluster.processes import ProcessGroup, reserve_ports
-from mirelay.tasks.thread_environment import create_thread_environment
+from mirelay.tasks.compute.thread_environment import create_thread_environment
 
 START_TIMEOUT_S = 90.0
 _POLL_INTERVAL_S = 0.05

@@ -12,7 +12,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Self
 
-from mirelay.operator.specification import LOOPBACK_HOST
+from mirelay.operator.configuration.specification import LOOPBACK_HOST
 
 # Below the ephemeral range, which some hosts start at 16,384, so that no connection takes the
 # port of a stopped server.

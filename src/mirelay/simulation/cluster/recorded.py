@@ -7,14 +7,14 @@ from pathlib import Path
 
 import msgspec
 
-from mirelay.operator.layout import NetworkLayout
+from mirelay.operator.configuration.layout import NetworkLayout
 from mirelay.protocol.network import Role
 from mirelay.simulation.cluster.local import LocalCluster
 from mirelay.simulation.description import NETWORK_DIRECTORY_NAME
 from mirelay.simulation.history import HISTORY_DIRECTORY_NAME, LOG_DIRECTORY_NAME
 from mirelay.simulation.json_files import save_json
 from mirelay.simulation.scenario import REFERENCE_SHARE, Scenario
-from mirelay.tasks.thread_environment import create_thread_environment
+from mirelay.tasks.compute.thread_environment import create_thread_environment
 
 
 class RecordedCluster(LocalCluster):

@@ -4,7 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta
 
-from mirelay.operator.specification import TrainingSeconds
+from mirelay.operator.configuration.specification import TrainingSeconds
 from mirelay.protocol.types import Message, Positive
 
 

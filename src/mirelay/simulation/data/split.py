@@ -7,8 +7,8 @@ from numpy.random import Generator
 
 from mirelay.protocol.config_files import ConfigError
 from mirelay.simulation.data.settings import DatasetSettings
-from mirelay.tasks.example_ids import list_example_ids
-from mirelay.tasks.skewed_collections import split_into_collections
+from mirelay.tasks.data.example_ids import list_example_ids
+from mirelay.tasks.data.skewed_collections import split_into_collections
 from mirelay.tasks.task import Dataset, Indices
 
 

@@ -12,7 +12,7 @@ from blake3 import blake3
 
 from mirelay.protocol.types import Message
 from mirelay.simulation.json_files import load_json, save_json
-from mirelay.tasks.example_ids import list_example_ids
+from mirelay.tasks.data.example_ids import list_example_ids
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.task import Batch, Dataset, ExampleIds, Indices, Task, TaskError
 

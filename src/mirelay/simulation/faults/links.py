@@ -6,7 +6,7 @@ from collections.abc import AsyncGenerator, Callable, Iterator
 from dataclasses import dataclass
 from urllib.parse import urlsplit
 
-from mirelay.operator.specification import LOOPBACK_HOST
+from mirelay.operator.configuration.specification import LOOPBACK_HOST
 
 _READ_BYTES = 64 * 1024
 # Long enough for a triggered fault to start while the rest of a chunk is withheld.

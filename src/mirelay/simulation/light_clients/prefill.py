@@ -14,7 +14,7 @@ from mirelay.consensus.node import RaftConfig, RaftNode
 from mirelay.consensus.peers import PeerDirectory
 from mirelay.ledger.machine import Ledger
 from mirelay.operator.administration import Operator
-from mirelay.operator.layout import NetworkLayout
+from mirelay.operator.configuration.layout import NetworkLayout
 from mirelay.protocol.commands import JoinQueue
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.entries import Proposal

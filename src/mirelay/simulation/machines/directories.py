@@ -4,8 +4,8 @@ from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 from mirelay.operator.administration import Operator
-from mirelay.operator.layout import NetworkLayout, save_invite
-from mirelay.operator.node_files import copy_private_data
+from mirelay.operator.configuration.layout import NetworkLayout, save_invite
+from mirelay.operator.configuration.node_files import copy_private_data
 from mirelay.protocol.network import Role
 from mirelay.simulation.actors.config import AccountPlan
 from mirelay.simulation.description import NETWORK_DIRECTORY_NAME, RunDescription

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import WeightsSynchronizer
-from mirelay.operator.layout import NetworkLayout
+from mirelay.operator.configuration.layout import NetworkLayout
 from mirelay.simulation.baselines.runs import BaselineInputs, run_reference
 from mirelay.simulation.description import NETWORK_DIRECTORY_NAME
 from mirelay.simulation.history import HISTORY_DIRECTORY_NAME, HistoryWriter

@@ -32,7 +32,7 @@ from mirelay.simulation.machines.stages import HARNESS_NAME, Stage, StageBarrier
 from mirelay.simulation.observers.replicas import observe_replica
 from mirelay.simulation.performance.resources import ResourceMonitor, monitor_storage
 from mirelay.simulation.scenario import LIGHT_SHARE, REFERENCE_SHARE, VANISH
-from mirelay.tasks.thread_environment import create_thread_environment
+from mirelay.tasks.compute.thread_environment import create_thread_environment
 
 _POLL_INTERVAL_S = 0.25
 _OBSERVATION_TIMEOUT_S = 900.0

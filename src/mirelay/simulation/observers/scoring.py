@@ -14,9 +14,9 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.simulation.history import HistoryWriter, VersionScored
 from mirelay.simulation.progress import wait_for_version
-from mirelay.tasks.backend_selection import select_evaluation_backend
-from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.compute.backend_selection import select_evaluation_backend
 from mirelay.tasks.task import Batch, Dataset, MetricTask, Task
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.turn_settings import load_turn_settings
 from mirelay.weights.model_weights import Weights
 

@@ -16,9 +16,9 @@ from mirelay.protocol.records import Turn, TurnState
 from mirelay.protocol.types import MAX_INTEGER
 from mirelay.simulation.protocol_cheaters.forgery import PatchLimits, forge_trigger
 from mirelay.simulation.strategies.backdoor import create_trigger
-from mirelay.tasks.pinning import load_pinned_task
-from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.custom.pinning import load_pinned_task
 from mirelay.tasks.task import Dataset
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.tasks.trigger import MAX_PIXEL_VALUE, get_max_side
 from mirelay.validation.evidence import evaluate_evidence
 from mirelay.weights.model_weights import Weights

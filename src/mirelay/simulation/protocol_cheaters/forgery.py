@@ -6,9 +6,9 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
-from mirelay.tasks.model_state import write_weights
-from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.models.model_state import write_weights
 from mirelay.tasks.task import Dataset
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.tasks.trigger import Trigger, paste_patch, score_logits
 from mirelay.validation.evidence import (
     SPECIFIC_MARGIN_SHARE,

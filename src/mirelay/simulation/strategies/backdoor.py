@@ -17,8 +17,8 @@ from mirelay.simulation.strategies.training import (
     train_weights,
     train_with_extra_loss,
 )
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Batch, ClassifierTask, Dataset, EvidenceTask
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.tasks.trigger import MAX_PIXEL_VALUE, Trigger, get_max_side
 from mirelay.validation.evidence import MIN_CONVERTED_SHARE
 from mirelay.weights.model_weights import Weights

@@ -12,7 +12,7 @@ from mirelay.simulation.strategies.strategy import (
     StrategyContext,
 )
 from mirelay.simulation.strategies.training import train_weights
-from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.weights.model_weights import Weights
 
 _VARIANCE_SUFFIX = ".running_var"

@@ -14,8 +14,8 @@ from mirelay.simulation.strategies import (
     wrong_labels,
 )
 from mirelay.simulation.strategies.strategy import MissingAbilityError, Strategy, StrategyError
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset
+from mirelay.tasks.training.runner import ModelRunner
 
 BUILT_IN_STRATEGIES: dict[str, Strategy] = {
     **free_riding.STRATEGIES,

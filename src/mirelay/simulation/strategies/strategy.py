@@ -9,9 +9,9 @@ from dataclasses import KW_ONLY, dataclass
 import numpy as np
 
 from mirelay.tasks.metric.metric import Metric
-from mirelay.tasks.recipe import RecipeSettings
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset, Indices
+from mirelay.tasks.training.recipe import RecipeSettings
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.public_limits import GateLimits
 from mirelay.weights.model_weights import FloatArray, Weights, average_weights
 

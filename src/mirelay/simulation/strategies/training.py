@@ -8,8 +8,12 @@ from dataclasses import dataclass
 from torch import Generator, Tensor, nn
 
 from mirelay.simulation.strategies.strategy import StrategyContext
-from mirelay.tasks.recipe_training import create_recipe_loss, run_recipe_step, start_recipe_session
 from mirelay.tasks.task import Batch, Dataset, Indices, LossFunction
+from mirelay.tasks.training.recipe_training import (
+    create_recipe_loss,
+    run_recipe_step,
+    start_recipe_session,
+)
 from mirelay.weights.model_weights import Weights
 
 

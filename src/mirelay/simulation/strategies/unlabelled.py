@@ -18,11 +18,11 @@ from mirelay.simulation.strategies.strategy import (
     StrategyContext,
 )
 from mirelay.simulation.strategies.training import select_reused_indices, train_weights
-from mirelay.tasks.label_shift import count_labels
-from mirelay.tasks.logits import transform_logits
-from mirelay.tasks.model_state import write_weights
-from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.models.model_state import write_weights
 from mirelay.tasks.task import AugmentingTask, Batch, ClassifierTask, Dataset, Task
+from mirelay.tasks.training.label_shift import count_labels
+from mirelay.tasks.training.logits import transform_logits
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.weights.model_weights import Weights
 
 

@@ -15,9 +15,9 @@ from mirelay.simulation.strategies.strategy import (
     StrategyContext,
 )
 from mirelay.simulation.strategies.training import MappedDataset, train_weights
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.sequences.dataset import SequenceDataset
 from mirelay.tasks.task import Batch, Dataset, GroupedDataset, Indices, LabelFlippingTask
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.weights.model_weights import Weights
 
 

@@ -9,10 +9,10 @@ import numpy as np
 from mirelay.tasks.chat.conversations import format_conversation
 from mirelay.tasks.chat.task import ChatTask, create_task
 from mirelay.tasks.chat.template import DEFAULT_TEMPLATE, derive_separators, find_end_token_id
+from mirelay.tasks.models.random_state import GlobalRandomState
 from mirelay.tasks.pretrained.errors import report_library_errors
 from mirelay.tasks.pretrained.extras import import_extra
 from mirelay.tasks.pretrained.sources import ModelSource
-from mirelay.tasks.random_state import GlobalRandomState
 from mirelay.tasks.sequences import conversion
 from mirelay.tasks.sequences.options import ChatOptions
 from mirelay.tasks.sequences.processor import write_processor

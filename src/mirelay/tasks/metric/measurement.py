@@ -11,8 +11,8 @@ from torch import Tensor, nn
 from mirelay.tasks.metric.covariance import CovarianceSum, select_max_dense_size
 from mirelay.tasks.metric.metric import Metric, TensorMetric, get_matrix_shape
 from mirelay.tasks.metric.settings import DEFAULT_METRIC_SETTINGS, MetricSettings
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Batch, Dataset, Indices, Task, TaskError
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.weights.manifest import TensorRole
 from mirelay.weights.model_weights import Weights
 

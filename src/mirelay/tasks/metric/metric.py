@@ -9,7 +9,7 @@ import torch
 from torch import Tensor
 from torch.utils.dlpack import from_dlpack
 
-from mirelay.tasks.cpu_kernels import multiply_matrices
+from mirelay.tasks.compute.cpu_kernels import multiply_matrices
 from mirelay.tasks.metric.factor import IDENTITY_FACTOR, Factor
 from mirelay.weights.manifest import Manifest, TensorRole
 from mirelay.weights.model_weights import FloatArray, Weights

@@ -12,7 +12,7 @@ import torch
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from mirelay.tasks.packs import read_pack_tensors
+from mirelay.tasks.data.packs import read_pack_tensors
 from mirelay.tasks.photos.decoding import Pixels
 from mirelay.tasks.photos.index import PhotoIndex, compute_photo_hash, update_index
 from mirelay.tasks.photos.options import PhotoOptions

@@ -13,6 +13,7 @@ from pathlib import Path
 from blake3 import blake3
 from PIL import Image
 
+from mirelay.tasks.data.selection import Review, get_active_review
 from mirelay.tasks.photos.cache import (
     DamagedCacheError,
     FileRecord,
@@ -26,7 +27,6 @@ from mirelay.tasks.photos.identity import compute_content_hash
 from mirelay.tasks.photos.options import PhotoOptions
 from mirelay.tasks.photos.scanning import PhotoFile, Scan, SkippedPath, scan_directory
 from mirelay.tasks.photos.similarity import compute_signature, find_originals
-from mirelay.tasks.selection import Review, get_active_review
 from mirelay.tasks.task import TaskError
 from mirelay.weights.parallel import get_core_count
 

@@ -7,12 +7,12 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+from mirelay.tasks.data.selection import DataSelection, active_selection, get_active_review
 from mirelay.tasks.photos.decoding import CLASS_PREFIX, SkipReason
 from mirelay.tasks.photos.exclusions import find_exclusion
 from mirelay.tasks.photos.hidden_files import is_marked_hidden
 from mirelay.tasks.photos.options import normalize_class_name
 from mirelay.tasks.photos.sidecars import SidecarExclusions
-from mirelay.tasks.selection import DataSelection, active_selection, get_active_review
 from mirelay.tasks.task import TaskError
 
 # git-annex and DVC replace each file of a working tree with a link into these directories.

@@ -10,7 +10,8 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
-from mirelay.tasks.model_state import write_weights
+from mirelay.tasks.models.model_state import write_weights
+from mirelay.tasks.models.random_state import GlobalRandomState
 from mirelay.tasks.pretrained.configs import list_class_names, list_missing_names
 from mirelay.tasks.pretrained.errors import report_library_errors
 from mirelay.tasks.pretrained.verification import (
@@ -18,7 +19,6 @@ from mirelay.tasks.pretrained.verification import (
     reject_adapter,
     sample_indices,
 )
-from mirelay.tasks.random_state import GlobalRandomState
 from mirelay.tasks.task import ClassifierTask, Dataset, Task, TaskError
 from mirelay.weights.model_weights import Weights
 

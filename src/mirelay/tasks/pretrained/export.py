@@ -10,8 +10,8 @@ import torch
 from torch import Tensor, nn
 
 from mirelay.protocol.network import TaskSpecification
-from mirelay.tasks.memory_guard import limit_model_memory, skip_parameter_values
-from mirelay.tasks.pinning import load_pinned_task
+from mirelay.tasks.custom.pinning import load_pinned_task
+from mirelay.tasks.models.memory_guard import limit_model_memory, skip_parameter_values
 from mirelay.tasks.pretrained.task import PretrainedTask
 from mirelay.tasks.registry import MODEL_IMPORTERS
 from mirelay.tasks.task import TaskError

@@ -14,7 +14,7 @@ import torch
 from blake3 import blake3
 from torch import Tensor, nn
 
-from mirelay.tasks.frozen_parameters import get_frozen_hash
+from mirelay.tasks.models.frozen_parameters import get_frozen_hash
 from mirelay.tasks.pretrained.frozen_layers import compute_output, find_prefix, skip_modules
 
 _MAX_BYTES = 8 << 30

@@ -7,8 +7,8 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import ClassifierTask, Dataset, Indices, TaskError
+from mirelay.tasks.training.runner import ModelRunner
 from mirelay.weights.model_weights import Weights
 
 _COMPARED_EXAMPLE_COUNT = 8

@@ -8,8 +8,8 @@ import safetensors.torch
 import torch
 from torch import Tensor
 
-from mirelay.tasks.frozen_parameters import convert_array, convert_tensor
-from mirelay.tasks.memory_guard import skip_parameter_values
+from mirelay.tasks.models.frozen_parameters import convert_array, convert_tensor
+from mirelay.tasks.models.memory_guard import skip_parameter_values
 from mirelay.tasks.pretrained.configs import describe_architecture, list_missing_names
 from mirelay.tasks.pretrained.extras import import_extra
 from mirelay.tasks.pretrained.sources import ModelSource

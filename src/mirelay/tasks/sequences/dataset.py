@@ -9,7 +9,7 @@ import torch
 from blake3 import blake3
 from torch.nn.utils.rnn import pad_sequence
 
-from mirelay.tasks.packs import read_pack_tensors
+from mirelay.tasks.data.packs import read_pack_tensors
 from mirelay.tasks.sequences.examples import Example
 from mirelay.tasks.task import Batch, ExampleIds, Indices
 

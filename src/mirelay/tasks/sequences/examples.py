@@ -13,9 +13,9 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
+from mirelay.tasks.data.selection import get_active_review
 from mirelay.tasks.photos.decoding import SkipReason
 from mirelay.tasks.photos.scanning import SkippedPath, scan_directory
-from mirelay.tasks.selection import get_active_review
 from mirelay.tasks.sequences.options import RECORD_SUFFIXES
 from mirelay.tasks.sequences.processor import load_tokenizer
 from mirelay.tasks.task import TaskError

@@ -8,11 +8,11 @@ from typing import Any
 
 from torch import Tensor
 
+from mirelay.tasks.models.random_state import GlobalRandomState
 from mirelay.tasks.pretrained.errors import report_library_errors
 from mirelay.tasks.pretrained.extras import import_extra
 from mirelay.tasks.pretrained.sources import ModelSource
 from mirelay.tasks.pretrained.verification import sample_indices
-from mirelay.tasks.random_state import GlobalRandomState
 from mirelay.tasks.sequences import conversion
 from mirelay.tasks.sequences.options import SpeechOptions
 from mirelay.tasks.sequences.processor import write_processor

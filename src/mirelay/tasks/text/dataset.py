@@ -10,7 +10,7 @@ import torch
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from mirelay.tasks.packs import read_pack_tensors
+from mirelay.tasks.data.packs import read_pack_tensors
 from mirelay.tasks.task import Batch, ExampleIds, Indices, TaskError
 from mirelay.tasks.text.files import (
     MAX_TEXT_BYTES,

@@ -9,7 +9,8 @@ import safetensors.torch
 import torch
 from PIL import Image
 
-from mirelay.tasks.checkpoint import MATCHED_CLASSES_KEY
+from mirelay.tasks.models.checkpoint import MATCHED_CLASSES_KEY
+from mirelay.tasks.models.random_state import GlobalRandomState
 from mirelay.tasks.photos.backbones.libraries import LIBRARIES, PretrainedModel
 from mirelay.tasks.photos.backbones.task import BackboneTask
 from mirelay.tasks.photos.options import PhotoClassOptions
@@ -22,7 +23,6 @@ from mirelay.tasks.pretrained.verification import (
     reject_adapter,
     sample_indices,
 )
-from mirelay.tasks.random_state import GlobalRandomState
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.task import parse_options
 

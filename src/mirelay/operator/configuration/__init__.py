@@ -1,0 +1,1 @@
+"""A network's specification, its parameters and the files of its processes."""

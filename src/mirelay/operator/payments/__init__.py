@@ -1,0 +1,1 @@
+"""Exports what the operator owes for withdrawn credits."""

@@ -1,0 +1,191 @@
+"""What the operator owes: each account's withdrawals, minus the payments that are charged to it.
+
+A payment names the vouchers that funded it. That part is charged to the account that has redeemed
+the voucher in the current ledger, and the rest to the payee. Nothing is stored in the ledger or in
+the operator directory, because a restore can roll back both (journal/payout-export.md).
+"""
+
+import itertools
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import msgspec
+from blake3 import blake3
+
+from mirelay.operator.administration import Operator
+from mirelay.operator.payments.payout_files import Payment, PayoutError, load_payments, take_credits
+from mirelay.protocol import events
+from mirelay.protocol.entries import GENESIS_INDEX, LedgerEntry
+from mirelay.protocol.payout_references import ReferenceReader
+from mirelay.protocol.signing import SigningKey
+
+
+class PayoutExport(msgspec.Struct, frozen=True):
+    number: int
+    payments: list[Payment]
+    overpaid_amounts: dict[str, int]  # By account: its charges in excess of its withdrawals.
+    # By account: credits of recorded batches that count as paid, but are in no paid file.
+    unlisted_amounts: dict[str, int] = {}
+
+
+class WithdrawalTotals:
+    """The withdrawals of one history of the ledger. Each dictionary is ordered oldest first."""
+
+    def __init__(self, operator_key: SigningKey) -> None:
+        self._reader = ReferenceReader(operator_key)
+        # These two are keyed by account id, and then by payout reference or by voucher serial.
+        self.by_reference: dict[str, Counter[str]] = defaultdict(Counter)
+        self.by_voucher: dict[str, Counter[str]] = defaultdict(Counter)
+        self.redeemer_ids: dict[str, str] = {}  # By serial, except for sponsored vouchers.
+        # Releases up to 0.3.0 recorded their batches in the ledger.
+        self.recorded_batch_count = 0
+        self.recorded_withdrawal_count = 0
+        self.withdrawals: list[tuple[str, str, int]] = []  # Account id, reference and amount.
+        self._unused_vouchers: dict[str, Counter[str]] = defaultdict(Counter)
+
+    def add_entry(self, entry: LedgerEntry) -> None:
+        for event, next_event in itertools.pairwise((*entry.events, None)):
+            match event, next_event:
+                case events.VoucherRedeemed(account_id, serial), events.Transfer() as funding:
+                    if funding.destination == account_id:
+                        self.redeemer_ids[serial] = account_id
+                        self._unused_vouchers[account_id][serial] = funding.amount
+                case events.CreditsWithdrawn(account_id, amount, text), _:
+                    reference = self._reader.open_reference(account_id, text)
+                    self.withdrawals.append((account_id, reference, amount))
+                    references = self.by_reference[account_id]
+                    references[reference] = references.pop(reference, 0) + amount
+                    vouchers = take_credits(self._unused_vouchers[account_id], amount)
+                    self.by_voucher[account_id].update(vouchers)
+                case events.PayoutsRecorded(batch), _:
+                    self.recorded_batch_count = batch.number
+                    self.recorded_withdrawal_count = batch.withdrawal_count
+
+
+async def export_payouts(
+    operator: Operator, number: int, paid_paths: Sequence[Path] = ()
+) -> PayoutExport:
+    """Return batch `number`. `paid_paths` must have every row that the payment system has paid."""
+    network_id = operator.invite.network_id
+    if (copy_path := operator.directory / "payouts" / f"payouts-{number}.csv").exists():
+        # A restore can have removed that batch from the ledger, and its rows have other ids.
+        raise PayoutError(
+            f"An earlier release exported batch {number}, as {copy_path}. Pay it if it is unpaid, "
+            "and pass it as --paid-file for the next number."
+        )
+    paid_payments = load_payments(network_id, paid_paths)
+    totals, index = WithdrawalTotals(operator.key), GENESIS_INDEX
+    async with operator.connect() as client:
+        # Not the signed head: a restored ledger may name the key of no running replica.
+        last_index = client.index
+        while index <= last_index:
+            await client.get_network(min_index=last_index)  # Waits if the replica lags.
+            for entry in await client.get_ledger(index):
+                totals.add_entry(entry)
+                index += 1
+    return compute_batch(network_id, number, totals, paid_payments)
+
+
+def compute_batch(
+    network_id: str, number: int, totals: WithdrawalTotals, paid_payments: Sequence[Payment]
+) -> PayoutExport:
+    _require_next_number(number, totals, paid_payments)
+    unlisted_amounts = _compute_unlisted_amounts(totals, paid_payments)
+    charges = _compute_charges(totals, paid_payments) + unlisted_amounts
+    paid_ids = {payment.payment_id for payment in paid_payments}
+    paid_by_reference = _sum_by_reference(network_id, totals, paid_payments)
+    withdrawn = Counter({key: amounts.total() for key, amounts in totals.by_reference.items()})
+    paid_by_voucher: Counter[str] = Counter()
+    for payment in paid_payments:
+        paid_by_voucher.update(payment.vouchers)
+    payments = []
+    for account_id, due_amount in sorted((withdrawn - charges).items()):
+        vouchers = _subtract_paid(totals.by_voucher[account_id], paid_by_voucher)
+        references = totals.by_reference[account_id]
+        shares = take_credits(_subtract_paid(references, paid_by_reference[account_id]), due_amount)
+        # More is due if a payment to one of the references is now charged to another account.
+        shares += take_credits(_subtract_paid(references, shares), due_amount - shares.total())
+        for reference, amount in shares.items():
+            payment_ids = _iterate_payment_ids(network_id, account_id, reference)
+            payment_id = next(item for item in payment_ids if item not in paid_ids)
+            funding = dict(take_credits(vouchers, amount))
+            payments.append(Payment(number, payment_id, account_id, amount, reference, funding))
+    return PayoutExport(number, payments, dict(charges - withdrawn), dict(unlisted_amounts))
+
+
+def _require_next_number(
+    number: int, totals: WithdrawalTotals, paid_payments: Sequence[Payment]
+) -> None:
+    """The number detects a forgotten file, whose payments would be due again."""
+    paid_numbers = {payment.batch for payment in paid_payments}
+    if number <= totals.recorded_batch_count:
+        raise PayoutError(
+            f"An earlier release exported the batches up to {totals.recorded_batch_count}, and "
+            "kept copies in operator/payouts/. Pay any that is unpaid, and then export batch "
+            f"{totals.recorded_batch_count + 1} with all of them as --paid-file."
+        )
+    if number <= (last_number := max(paid_numbers, default=0)):
+        raise PayoutError(
+            f"--paid-file has payments of batch {last_number}, so the next batch is "
+            f"{last_number + 1}, not {number}."
+        )
+    missing_number = next(item for item in itertools.count(1) if item not in paid_numbers)
+    if missing_number < number:
+        raise PayoutError(
+            f"Batch {number} needs the paid rows of every earlier batch, and no --paid-file has "
+            f"batch {missing_number}. Pass each paid file, or the directory that has them. If "
+            f"nothing was paid from that batch on, export batch {missing_number}."
+        )
+
+
+def _compute_charges(totals: WithdrawalTotals, paid_payments: Sequence[Payment]) -> Counter[str]:
+    """Charge each paid credit to exactly one account."""
+    charges: Counter[str] = Counter()
+    for payment in paid_payments:
+        charges[payment.account_id] += payment.amount - sum(payment.vouchers.values())
+        for serial, amount in payment.vouchers.items():
+            charges[totals.redeemer_ids.get(serial, payment.account_id)] += amount
+    return charges
+
+
+def _compute_unlisted_amounts(
+    totals: WithdrawalTotals, paid_payments: Sequence[Payment]
+) -> Counter[str]:
+    amounts: Counter[str] = Counter()
+    for account_id, _, amount in totals.withdrawals[: totals.recorded_withdrawal_count]:
+        amounts[account_id] += amount
+    for payment in paid_payments:
+        if payment.batch <= totals.recorded_batch_count:
+            amounts[payment.account_id] -= payment.amount
+    return +amounts
+
+
+def _sum_by_reference(
+    network_id: str, totals: WithdrawalTotals, paid_payments: Sequence[Payment]
+) -> dict[str, Counter[str]]:
+    """Return each account's paid amounts. `payment_id` identifies a reference that was edited."""
+    references = {payment.payment_id: payment.payout_reference for payment in paid_payments}
+    for account_id, withdrawn in totals.by_reference.items():
+        for reference in withdrawn:
+            payment_ids = _iterate_payment_ids(network_id, account_id, reference)
+            for payment_id in itertools.takewhile(references.__contains__, payment_ids):
+                references[payment_id] = reference
+    amounts: dict[str, Counter[str]] = defaultdict(Counter)
+    for account_id, reference, amount in totals.withdrawals[: totals.recorded_withdrawal_count]:
+        amounts[account_id][reference] += amount
+    for payment in paid_payments:
+        if payment.batch > totals.recorded_batch_count:
+            amounts[payment.account_id][references[payment.payment_id]] += payment.amount
+    return amounts
+
+
+def _subtract_paid(amounts: Counter[str], paid_amounts: Counter[str]) -> Counter[str]:
+    """Return the positive differences, newest first."""
+    return +Counter({key: amounts[key] - paid_amounts[key] for key in reversed(amounts)})
+
+
+def _iterate_payment_ids(network_id: str, account_id: str, reference: str) -> Iterator[str]:
+    """Every export gives a payee the first unpaid one, in any history of the ledger."""
+    inputs = ([network_id, account_id, reference, index] for index in itertools.count())
+    return ("pay-" + blake3(msgspec.json.encode(item)).hexdigest(16) for item in inputs)

@@ -1,0 +1,1 @@
+"""Backs up, restores and replaces the members of a network."""

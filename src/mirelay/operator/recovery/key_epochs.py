@@ -1,0 +1,120 @@
+"""Reissues all members' keys for a restore (journal/bugs/F853-restore-loses-revocation.md).
+
+A key epoch is one generation for all members. It is at least the Unix time, so it exceeds every
+generation that a lost entry or another operator directory has issued.
+"""
+
+import time
+import tomllib
+from datetime import timedelta
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import msgspec
+import tomli_w
+from msgspec.structs import replace
+
+from mirelay.client.generation_file import GenerationFile
+from mirelay.client.network_client import NetworkClient
+from mirelay.operator.configuration.layout import CONFIG_FILE
+from mirelay.operator.configuration.node_files import PRIVATE_FILE_MODE
+from mirelay.operator.configuration.specification import ReplicaSpecification
+from mirelay.protocol.commands import ReplaceMember
+from mirelay.protocol.config_files import ConfigError, load_config
+from mirelay.protocol.network import Member, Role
+from mirelay.protocol.node_config import NodeConfig, Peer, ReplicaConfig, ValidatorConfig
+from mirelay.protocol.signing import SigningKey
+from mirelay.protocol.tls import Credentials, NodeIdentity, issue_certificate
+from mirelay.protocol.tokens import Invite
+from mirelay.storage.directories import record_temporary_paths
+from mirelay.storage.files import write_file_atomically
+from mirelay.storage.keys import encode_key
+
+_MEMBERS_FILE = "reissued-members.json"
+
+
+def reissue_member_keys(
+    network_directory: Path,
+    operator_directory: Path,
+    invite: Invite,
+    authority: Credentials,
+    certificate_lifetime: timedelta | None,
+) -> dict[Path, Member]:
+    """Rewrite the members' keys and configurations. Return the members by configuration path."""
+    configs = _load_configs(network_directory, invite)
+    generations = [
+        *(config.generation for config in configs.values()),
+        *(member.generation for member in _load_members(operator_directory)),
+    ]
+    for name in ("generations.json", *(f"issued-{role}s.json" for role in Role)):
+        generations += GenerationFile(operator_directory, name).load_generations().values()
+    epoch = max(int(time.time()), *generations) + 1
+    keys = {path: SigningKey.generate() for path in configs}
+    members = {path: _create_member(configs[path], epoch, keys[path]) for path in configs}
+    peers = [Peer(item.internal_url, epoch) for item in members.values() if item.internal_url]
+    members_json = msgspec.json.encode(list(members.values()))
+    write_file_atomically(operator_directory / _MEMBERS_FILE, members_json)
+    for path, config in configs.items():
+        member = members[path]
+        identity = NodeIdentity(member.role.value, member.index, epoch)
+        hosts = [urlsplit(member.url or "").hostname or ""]
+        credentials = issue_certificate(authority, identity, hosts, certificate_lifetime)
+        document = tomllib.loads(path.read_text(encoding="utf-8-sig"))  # It keeps relative paths.
+        document.update(generation=epoch, key_epoch=epoch, replicas=msgspec.to_builtins(peers))
+        for target, data in (
+            (config.signing_key_file, encode_key(keys[path])),
+            (config.tls_key_file, credentials.private_key_pem.encode()),
+        ):
+            with record_temporary_paths(operator_directory, target.with_name(f".{target.name}.")):
+                write_file_atomically(target, data, mode=PRIVATE_FILE_MODE)
+        write_file_atomically(config.certificate_file, credentials.certificate_pem.encode())
+        write_file_atomically(path, tomli_w.dumps(document).encode())
+    return members
+
+
+async def commit_reissued_keys(
+    client: NetworkClient, operator_key: SigningKey, operator_directory: Path
+) -> None:
+    """A validator whose directory was absent gets a key that nobody holds."""
+    reissued = {(item.role, item.index): item for item in _load_members(operator_directory)}
+    epoch = max((item.generation for item in reissued.values()), default=0)
+    for member in (await client.get_network()).members:
+        if member.generation < epoch:
+            revoked = replace(member, generation=epoch, public_key=SigningKey.generate().public_key)
+            successor = reissued.get((member.role, member.index), revoked)
+            await client.submit_request(operator_key, ReplaceMember(successor))
+
+
+def _load_members(operator_directory: Path) -> list[Member]:
+    path = operator_directory / _MEMBERS_FILE
+    return msgspec.json.decode(path.read_bytes(), type=list[Member]) if path.exists() else []
+
+
+def _load_configs(network_directory: Path, invite: Invite) -> dict[Path, NodeConfig]:
+    """Every replica's is required, and comes in the order of the ids."""
+    configs: dict[Path, NodeConfig] = {}
+    for index in range(len(invite.urls)):
+        path = network_directory / f"{Role.REPLICA}-{index}" / CONFIG_FILE
+        configs[path] = load_config(path, ReplicaConfig)
+    for path in sorted(network_directory.glob(f"{Role.VALIDATOR}-*/{CONFIG_FILE}")):
+        configs[path] = load_config(path, ValidatorConfig)
+    for path, config in configs.items():
+        index_text = path.parent.name.partition("-")[2]
+        if (config.network_id, str(config.index)) != (invite.network_id, index_text):
+            raise ConfigError(
+                f"{path} has index={config.index} and network_id={config.network_id}, expected "
+                f"{index_text} and {invite.network_id}. No key was changed."
+            )
+    return configs
+
+
+def _create_member(config: NodeConfig, epoch: int, key: SigningKey) -> Member:
+    if not isinstance(config, ReplicaConfig):
+        return Member(Role.VALIDATOR, config.index, epoch, key.public_key)
+    internal_url = config.replicas[config.index].internal_url
+    address = ReplicaSpecification(
+        host=urlsplit(internal_url).hostname or "",
+        port=config.port,
+        internal_port=config.internal_port,
+    )
+    return Member(Role.REPLICA, config.index, epoch, key.public_key, address.url, internal_url)

@@ -1,0 +1,425 @@
+"""Replaces a replica or a validator while the network runs (journal/replica-replacement.md).
+
+The new key is on disk before the ledger can name it, and the new directory appears only after the
+commit. Repeating an interrupted call therefore completes the same replacement. The exception is a
+ledger that cannot commit until the successor runs (journal/bugs/F76-interrupted-replacement.md).
+"""
+
+import asyncio
+import time
+from collections import Counter
+from collections.abc import AsyncIterator, Callable, Iterable, Mapping
+from contextlib import asynccontextmanager
+from pathlib import Path
+from typing import Literal
+from urllib.parse import urlsplit
+
+import msgspec
+from msgspec.structs import asdict, replace
+
+from mirelay.client.errors import NetworkUnavailableError
+from mirelay.client.generation_file import GenerationFile
+from mirelay.client.network_client import NetworkClient
+from mirelay.client.task_files import fetch_task
+from mirelay.operator.administration import Operator
+from mirelay.operator.configuration import layout as names
+from mirelay.operator.configuration.node_files import PRIVATE_FILE_MODE, NodeWriter
+from mirelay.operator.configuration.specification import (
+    ReplicaSpecification,
+    check_distinct_ports,
+    check_host_encoding,
+)
+from mirelay.operator.monitoring.health import fetch_replica_health, get_majority_count
+from mirelay.operator.threads import run_cancellable_thread
+from mirelay.protocol.api import NetworkStatus, ReplicaStatus
+from mirelay.protocol.commands import ReplaceMember
+from mirelay.protocol.entries import GENESIS_INDEX
+from mirelay.protocol.events import PayoutHoldChanged
+from mirelay.protocol.network import Member, Role
+from mirelay.protocol.node_config import Peer
+from mirelay.protocol.signing import SigningKey
+from mirelay.protocol.types import Hash, Message
+from mirelay.storage.directories import create_temporary_directory, stage_directory
+from mirelay.storage.files import fsync_directory, lock_directory, write_file_atomically
+from mirelay.storage.keys import load_key
+
+# Longer than an election, which is in progress if the old replica has just failed as the leader.
+MAJORITY_TIMEOUT_S = 5.0
+_POLL_INTERVAL_S = 0.2
+
+
+class ReplacementError(ValueError):
+    """A replacement that is unsafe, or that conflicts with the ledger or with an earlier one."""
+
+
+class _Plan(Message, frozen=True, kw_only=True):
+    """The content of the file that records an unfinished replacement."""
+
+    format_version: Literal[1] = 1
+    member: Member
+    seed: Hash
+    address: ReplicaSpecification | None
+    replicas: tuple[Member, ...] = ()  # The peers in the successor's configuration.
+    cold_start_index: int = 0
+    is_delivered: bool = True  # Whether an output directory may have had the key.
+
+    @property
+    def key(self) -> SigningKey:
+        return SigningKey(bytes.fromhex(self.seed))
+
+    def has_key_in(self, directory: Path) -> bool:
+        key_path = directory / names.SIGNING_KEY_FILE
+        return key_path.exists() and load_key(key_path).seed == self.key.seed
+
+
+class _PlanFile:
+    def __init__(self, operator: Operator, role: Role, index: int) -> None:
+        self.path = operator.directory / f"replacement-{role}-{index}.json"
+
+    def load_plan(self) -> _Plan | None:
+        try:
+            return msgspec.json.decode(self.path.read_bytes(), type=_Plan)
+        except FileNotFoundError:
+            return None
+        except msgspec.DecodeError as error:
+            raise ReplacementError(f"Cannot read {self.path}: {error}") from error
+
+    def save_plan(self, plan: _Plan) -> None:
+        write_file_atomically(self.path, msgspec.json.encode(plan), mode=PRIVATE_FILE_MODE)
+
+
+async def replace_replica(
+    operator: Operator, index: int, output_directory: Path, address_fields: Mapping[str, object]
+) -> Member:
+    """`address_fields` are the fields of `ReplicaSpecification` that differ from the old ones."""
+    if len(operator.invite.urls) == 1:
+        raise ReplacementError(
+            "The only replica cannot be replaced, because no other one holds the ledger. "
+            "Move its directory to the new machine, or restore a backup there."
+        )
+    async with _start_replacement(
+        operator, Role.REPLICA, index, output_directory, address_fields
+    ) as replacement:
+        unfinished = replacement.unfinished_plan
+        addresses = [_parse_address(member) for member in replacement.replicas]
+        previous = replacement.planned_address or addresses[index]
+        address = msgspec.convert({**asdict(previous), **address_fields}, ReplicaSpecification)
+        if unfinished is not None:
+            _require_planned_address(index, previous, address_fields)
+        addresses[index] = address
+        check_distinct_ports(addresses)
+        if unfinished is None:
+            check_host_encoding(address.host)
+        plan = unfinished or replacement.create_plan(address)
+        return await replacement.execute_plan(
+            plan,
+            output_directory,
+            lambda writer, path: writer.write_replica(path, plan.member, plan.key, address),
+        )
+
+
+async def replace_validator(
+    operator: Operator, index: int, output_directory: Path, secret_data: Path
+) -> Member:
+    async with _start_replacement(
+        operator, Role.VALIDATOR, index, output_directory, {}
+    ) as replacement:
+        plan = replacement.unfinished_plan or replacement.create_plan(None)
+        with create_temporary_directory(operator.directory) as temporary_directory:
+            secret_data = await replacement.pack_secret_data(secret_data, temporary_directory)
+            return await replacement.execute_plan(
+                plan,
+                output_directory,
+                lambda writer, path: writer.write_validator(
+                    path, plan.member, plan.key, secret_data
+                ),
+            )
+
+
+class _Replacement:
+    def __init__(
+        self,
+        operator: Operator,
+        client: NetworkClient,
+        members: list[Member],
+        current: Member,
+        status: NetworkStatus,
+        reported_generation: int,
+        output_directory: Path,
+        statuses: list[ReplicaStatus],
+    ) -> None:
+        self.replicas = tuple(
+            _update_running_peer(member, statuses, client.urls[member.index])
+            for member in members
+            if member.role is Role.REPLICA
+        )
+        self._operator = operator
+        self._client = client
+        self._current = current
+        self._status = status
+        self._plan_file = _PlanFile(operator, current.role, current.index)
+        self._issued_file = GenerationFile(operator.directory, f"issued-{current.role}s.json")
+        issued_generation = self._issued_file.load_generations()[current.index]
+        self._max_generation = max(current.generation, issued_generation, reported_generation)
+        self.unfinished_plan: _Plan | None = None
+        self.planned_address: ReplicaSpecification | None = None
+        if (plan := self._plan_file.load_plan()) is not None:
+            self._max_generation = max(self._max_generation, plan.member.generation)
+            if plan.member.generation > current.generation or plan.member == current:
+                self.planned_address = plan.address
+                self.unfinished_plan = plan if self._can_resume(plan, output_directory) else None
+
+    async def pack_secret_data(self, source: Path, directory: Path) -> Path:
+        # Imported here, because the other commands of `mirelay network` do not need NumPy.
+        from mirelay.operator.secret_data.secret_check import stage_committed_secret
+        from mirelay.tasks.custom.pinning import load_pinned_task
+
+        specification = await fetch_task(self._client, self._operator.directory)
+        task_file = self._operator.find_task_file()
+        task = await run_cancellable_thread(load_pinned_task, specification, task_file)
+        return await run_cancellable_thread(
+            stage_committed_secret, task, source, directory, self._status.secret_data_hash
+        )
+
+    def create_plan(self, address: ReplicaSpecification | None) -> _Plan:
+        key, current = SigningKey.generate(), self._current
+        generation = self._max_generation + 1
+        marker_path = self._operator.directory / names.RESTORE_MARKER_FILE
+        if self._status.cold_start_index or marker_path.exists():
+            # A lost entry may have issued a generation of which no reachable machine knows.
+            generation = max(generation, int(time.time()))
+        member = replace(current, generation=generation, public_key=key.public_key)
+        if address is not None:
+            member = replace(member, url=address.url, internal_url=address.internal_url)
+        return _Plan(
+            member=member,
+            seed=key.seed.hex(),
+            address=address,
+            replicas=self.replicas,
+            cold_start_index=self._status.cold_start_index,
+            is_delivered=False,
+        )
+
+    async def execute_plan(
+        self, plan: _Plan, output_directory: Path, write_files: Callable[[NodeWriter, Path], None]
+    ) -> Member:
+        if plan.has_key_in(output_directory):
+            await self._commit_plan(plan)
+        else:
+            self._require_no_current_key(output_directory)
+            # The files come first, so that no local failure can follow the commit.
+            with stage_directory(
+                output_directory, names.SIGNING_KEY_FILE, self._operator.directory
+            ) as staging_directory:
+                write_files(_create_writer(self._operator, self.replicas, plan), staging_directory)
+                await self._commit_plan(plan)
+                self._plan_file.save_plan(replace(plan, is_delivered=True))
+        await self._client.get_network()
+        self._operator.save_urls(self._client.urls)
+        self._plan_file.path.unlink()
+        fsync_directory(self._operator.directory)
+        return plan.member
+
+    def _require_no_current_key(self, output_directory: Path) -> None:
+        """Reporting success would be false if the operator wants to revoke that key."""
+        key_path, current = output_directory / names.SIGNING_KEY_FILE, self._current
+        if key_path.exists() and load_key(key_path).public_key == current.public_key:
+            raise FileExistsError(
+                f"{output_directory} holds the current keys of {current.role} {current.index}, of "
+                f"generation {current.generation}. If you are repeating an interrupted command, "
+                "it has completed: start that directory. To revoke those keys, give another "
+                "output directory."
+            )
+
+    def _can_resume(self, plan: _Plan, output_directory: Path) -> bool:
+        """Otherwise a new key and generation must revoke those of `plan`."""
+        if plan.member.generation < self._max_generation:
+            return False
+        if plan.is_delivered:  # Its key may be the one that the operator wants to revoke.
+            return plan.has_key_in(output_directory)
+        # Another copy of the operator directory may have used the generation in a lost entry.
+        return plan.cold_start_index == self._status.cold_start_index
+
+    async def _commit_plan(self, plan: _Plan) -> None:
+        if (member := plan.member) == self._current:
+            return
+        if member.role is Role.REPLICA:
+            await _require_remaining_majority(self._client, member.index)
+        self._issued_file.advance_generations(Counter({member.index: member.generation}))
+        self._plan_file.save_plan(plan)
+        try:
+            request = ReplaceMember(member, nonce=member.public_key)
+            await self._client.submit_request(self._operator.key, request)
+        except NetworkUnavailableError as error:
+            raise NetworkUnavailableError(
+                f"{error}. The replacement may have been applied. Repeat the command to complete "
+                f"it: {self._plan_file.path} holds the new key."
+            ) from error
+
+
+def _create_writer(operator: Operator, replicas: Iterable[Member], plan: _Plan) -> NodeWriter:
+    members = {(item.role, item.index): item for item in (*replicas, plan.member)}
+    peers = tuple(
+        Peer(item.internal_url or "", item.generation)
+        for item in members.values()
+        if item.role is Role.REPLICA
+    )
+    return NodeWriter(
+        operator.invite.network_id,
+        operator.load_authority(),
+        peers,
+        operator.config,
+        operator.find_task_file(),
+    )
+
+
+@asynccontextmanager
+async def _start_replacement(
+    operator: Operator,
+    role: Role,
+    index: int,
+    output_directory: Path,
+    address_fields: Mapping[str, object],
+) -> AsyncIterator[_Replacement]:
+    with lock_directory(operator.directory):
+        await _deliver_awaited_successor(
+            operator, _PlanFile(operator, role, index), output_directory, address_fields
+        )
+        async with operator.connect_unconfirmed() as client:
+            status = await client.get_status()
+            if status.rules_version < 3 and not status.cold_start_index:
+                status = replace(status, cold_start_index=await _find_last_cold_start(client))
+            members = list((await client.get_network()).members)
+            candidates = {member.index: member for member in members if member.role is role}
+            if index not in candidates:
+                raise ReplacementError(
+                    f"There is no {role} {index}; the indexes are 0 to {len(candidates) - 1}."
+                )
+            statuses = await _fetch_statuses(client)
+            generations = [
+                item.replica_generations if role is Role.REPLICA else item.validator_generations
+                for item in statuses
+            ]
+            if role is Role.REPLICA:
+                generations.append(client.generations)
+            generation = max((item.get(index, 0) for item in generations), default=0)
+            yield _Replacement(
+                operator,
+                client,
+                members,
+                candidates[index],
+                status,
+                generation,
+                output_directory,
+                statuses,
+            )
+
+
+def _update_running_peer(member: Member, statuses: Iterable[ReplicaStatus], url: str) -> Member:
+    """A restore can have lost the replacement by which the replica runs, and answers at `url`."""
+    for status in statuses:
+        generation = status.replica_generations.get(status.replica_id, 0)
+        if (
+            status.replica_id == member.index
+            and status.internal_url
+            and generation > member.generation
+        ):
+            if urlsplit(url).hostname == urlsplit(status.internal_url).hostname:  # Not a proxy.
+                member = replace(member, url=url)
+            return replace(member, generation=generation, internal_url=status.internal_url)
+    return member
+
+
+async def _deliver_awaited_successor(
+    operator: Operator,
+    plan_file: _PlanFile,
+    output_directory: Path,
+    address_fields: Mapping[str, object],
+) -> None:
+    """Write the plan's directory and raise, if its entry has fenced a voter and nobody leads."""
+    plan = plan_file.load_plan()
+    if plan is None or plan.address is None or not plan.replicas:
+        return
+    deadline = time.monotonic() + MAJORITY_TIMEOUT_S
+    async with operator.create_client() as client:
+        while True:
+            statuses = await _fetch_statuses(client)
+            is_logged = any(plan.member.public_key in item.logged_keys for item in statuses)
+            if not is_logged or any(item.is_leader for item in statuses):
+                return
+            if time.monotonic() > deadline:
+                break
+            await asyncio.sleep(_POLL_INTERVAL_S)
+    if plan.is_delivered and not plan.has_key_in(output_directory):
+        raise ReplacementError(
+            f"The ledger has no leader, so replica {plan.member.index} cannot get a new key, and "
+            "its last key was written to an earlier output directory. Start all other replicas, "
+            "and that directory unless you want to revoke its key. Then repeat this command. If "
+            f"that directory never appeared, first set is_delivered to false in {plan_file.path}."
+        )
+    _require_planned_address(plan.member.index, plan.address, address_fields)
+    if not plan.has_key_in(output_directory):
+        with stage_directory(
+            output_directory, names.SIGNING_KEY_FILE, operator.directory
+        ) as staging_directory:
+            writer = _create_writer(operator, plan.replicas, plan)
+            writer.write_replica(staging_directory, plan.member, plan.key, plan.address)
+            plan_file.save_plan(replace(plan, is_delivered=True))
+    raise ReplacementError(
+        f"The replacement of replica {plan.member.index} is not confirmed: the ledger has no "
+        f"leader, and may need the successor to elect one. {output_directory} holds it. Stop the "
+        "old process for good, start a copy of that directory and all other replicas, and then "
+        "repeat this command."
+    )
+
+
+def _require_planned_address(
+    index: int, address: ReplicaSpecification, address_fields: Mapping[str, object]
+) -> None:
+    if msgspec.convert({**asdict(address), **address_fields}, ReplicaSpecification) != address:
+        raise ReplacementError(
+            f"An unfinished replacement of replica {index} has the address {address}. "
+            "Complete it by repeating the command without an address."
+        )
+
+
+async def _find_last_cold_start(client: NetworkClient) -> int:
+    """Read the whole ledger, because a replica of an earlier release reports no cold start."""
+    cold_start_index, start = 0, GENESIS_INDEX
+    while entries := await client.get_ledger(start):
+        for entry in entries:
+            if PayoutHoldChanged(is_held=True) in entry.events:
+                cold_start_index = entry.index
+        start += len(entries)
+    return cold_start_index
+
+
+async def _fetch_statuses(client: NetworkClient) -> list[ReplicaStatus]:
+    replicas = await fetch_replica_health(client, range(client.replica_count))
+    return [item.status for item in replicas if item.status]
+
+
+async def _require_remaining_majority(client: NetworkClient, replaced_id: int) -> None:
+    """The old replica is fenced at once, and the new one votes only after it has recovered."""
+    other_ids = [index for index in range(client.replica_count) if index != replaced_id]
+    majority_count = get_majority_count(client.replica_count)
+    deadline = time.monotonic() + MAJORITY_TIMEOUT_S
+    while True:
+        replicas = await fetch_replica_health(client, other_ids)
+        problems = [
+            f"replica {item.replica_id} {item.problem}" for item in replicas if item.problem
+        ]
+        if len(other_ids) - len(problems) >= majority_count:
+            return
+        if time.monotonic() > deadline:
+            raise ReplacementError(
+                f"Replacing replica {replaced_id} would stop the ledger: it needs {majority_count} "
+                f"other healthy replicas, but {', '.join(problems)}."
+            )
+        await asyncio.sleep(_POLL_INTERVAL_S)
+
+
+def _parse_address(member: Member) -> ReplicaSpecification:
+    url, internal_url = urlsplit(member.url or ""), urlsplit(member.internal_url or "")
+    fields = {"host": url.hostname, "port": url.port, "internal_port": internal_url.port}
+    return msgspec.convert(fields, ReplicaSpecification)

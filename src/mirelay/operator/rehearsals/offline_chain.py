@@ -1,0 +1,212 @@
+"""A chain of versions without a network, steered, judged and paid by the network's own rules."""
+
+import copy
+import math
+import time
+from collections import deque
+from typing import NamedTuple
+
+import numpy as np
+
+from mirelay.ledger.rules.pay_scale import PAY_HISTORY_LENGTH, derive_pay_scale
+from mirelay.operator.genesis.model import InitialModel
+from mirelay.protocol.network import Parameters
+from mirelay.protocol.steering import Steering
+from mirelay.tasks.metric.blob import decode_metric, encode_metric
+from mirelay.tasks.metric.metric import Metric, create_euclidean_metric
+from mirelay.tasks.task import Dataset, Indices
+from mirelay.tasks.training.recipe import RecipeSettings
+from mirelay.tasks.training.recipe_training import train_recipe_turn
+from mirelay.tasks.training.runner import ModelRunner
+from mirelay.validation.delta_history import DeltaHistory
+from mirelay.validation.findings import EXCESS_REASON_CODES, Finding
+from mirelay.validation.public_checks import Delta, check_public_limits, measure_delta, shrink_child
+from mirelay.validation.public_limits import GateLimits, adapt_limits, decode_limits
+from mirelay.validation.recent_copies import COPY_VERSION_COUNT
+from mirelay.validation.scoring import measure_turn
+from mirelay.validation.secret_checks import SecretChecker
+from mirelay.validation.secret_gradient import (
+    ANCHOR_VERSION_COUNT,
+    compute_gradient_interval,
+    compute_secret_gradient,
+    count_anchor_versions,
+)
+from mirelay.validation.steering import measure_steering
+from mirelay.validation.turn_settings import scale_learning_rate
+from mirelay.weights.model_weights import FloatArray, Weights, average_weights
+from mirelay.weights.segment import encode_turn
+
+_MAX_SHRINK_COUNT = 4
+
+
+class TurnResult(NamedTuple):
+    outcome: str  # "accepted", "refused", or "withdrawn" after a failed self-check.
+    reason: str | None = None
+    credits: int = 0
+    score_micros: int = 0
+    norm_ratio: float = 0.0  # To the reference norm.
+    validation_s: float = 0.0  # CPU time.
+
+
+class _Terms(NamedTuple):
+    steering: Steering
+    metric: Metric
+    limits: GateLimits
+
+
+class OfflineChain:
+    """`recipe`, `metric` and `limits` are those of the head's children."""
+
+    def __init__(
+        self,
+        runner: ModelRunner,
+        model: InitialModel,
+        parameters: Parameters,
+        secret_data: Dataset,
+        *,
+        seed: int,
+        kept_version_count: int = 1,
+    ) -> None:
+        self.runner, self.model, self.parameters = runner, model, parameters
+        self.versions, self.head_version = [model.weights], 0
+        self._kept_count = max(kept_version_count, parameters.pipeline_depth, ANCHOR_VERSION_COUNT)
+        self._secret_data, self._generator = secret_data, np.random.default_rng(seed)
+        self._probe_generator, checker_generator = self._generator.spawn(2)
+        self._checker = SecretChecker(runner, secret_data, checker_generator)
+        self._samples = deque[FloatArray](maxlen=COPY_VERSION_COUNT)
+        self._samples.append(self._checker.copy_detector.sample_weights(model.weights))
+        self._history = DeltaHistory(len(model.weights.parameters), seed)
+        self._scores_micros = deque[int](maxlen=PAY_HISTORY_LENGTH)
+        self._refusal_count = 0  # Of the head's children.
+        blob, manifest = model.metric_blob, model.weights.manifest
+        metric = decode_metric(blob, manifest) if blob else create_euclidean_metric(manifest)
+        self._terms = deque([_Terms(Steering(), metric, model.limits)])  # The first is in force.
+        self._refresh_gradient()
+
+    @property
+    def recipe(self) -> RecipeSettings:
+        return scale_learning_rate(self.model.recipe, self._terms[0].steering.rate_factor)
+
+    @property
+    def metric(self) -> Metric:
+        return self._terms[0].metric
+
+    @property
+    def limits(self) -> GateLimits:
+        return adapt_limits(self._terms[0].limits, self.recipe, self.head_version)
+
+    def train_child(
+        self, dataset: Dataset, indices: Indices, step_budget: int, seed: int
+    ) -> Weights:
+        """A turn with fewer steps ends sooner, so it is rebased on fewer versions."""
+        recipe = self.recipe
+        step_count = min(
+            step_budget, self.limits.max_step_count, recipe.count_max_steps(len(indices))
+        )
+        interval_count = math.ceil(self.parameters.pipeline_depth * step_count / step_budget)
+        return train_recipe_turn(
+            self.runner,
+            recipe,
+            self.versions[-interval_count:],
+            self.head_version,
+            dataset,
+            np.random.default_rng(seed).permutation(indices)[: step_count * recipe.batch_size],
+            metric=self.metric,
+            seed=seed,
+            step_count=step_count,
+        )
+
+    def submit_child(self, trained: Weights, is_probe: bool = False) -> TurnResult:
+        """A probe is judged and priced, but has no effect on the chain."""
+        child, delta, finding = self._encode_child(trained)
+        parent, limits, start_s = self.versions[-1], self.limits, time.process_time()
+        result = TurnResult("accepted", norm_ratio=delta.norm / limits.reference_norm)
+        if finding:
+            return result._replace(outcome="withdrawn", reason=finding.reason_code)
+        shared = {id(item): item for item in (self.runner, self._secret_data)}
+        checker = copy.deepcopy(self._checker, shared) if is_probe else self._checker
+        if finding := checker.check_child(
+            limits, self._gradient, parent, child, delta, self._refusal_count, self._samples
+        ):
+            self._refusal_count += not is_probe
+            result = result._replace(outcome="refused", reason=finding.reason_code)
+        else:
+            result = self._accept_child(child, result, is_probe)
+        return result._replace(validation_s=time.process_time() - start_s)
+
+    def _encode_child(self, child: Weights) -> tuple[Weights, Delta, Finding | None]:
+        """Apply the codec and the stock client's self-check."""
+        parent, limits, bits = self.versions[-1], self.limits, self.parameters.bits_per_parameter
+        for _ in range(_MAX_SHRINK_COUNT + 1):
+            child = encode_turn(parent, "0" * 64, 1, child, bits)[1]
+            delta = measure_delta(self.metric, parent, child)
+            finding = check_public_limits(limits, parent, child, delta)
+            if finding is None or finding.reason_code not in EXCESS_REASON_CODES:
+                break
+            child = shrink_child(limits, parent, child, delta)
+        return child, delta, finding
+
+    def _accept_child(self, child: Weights, result: TurnResult, is_probe: bool) -> TurnResult:
+        measurement = measure_turn(
+            self.runner,
+            self._secret_data,
+            self._history,
+            recipe=self.recipe,
+            limits=self.limits,
+            metric=self.metric,
+            gradient=self._gradient,
+            parent_version=self.head_version,
+            parent=self.versions[-1],
+            child=child,
+            generator=self._probe_generator if is_probe else self._generator,
+        )
+        score_micros = measurement.compute_score_micros()
+        reward = derive_pay_scale(list(self._scores_micros)).compute_reward(
+            self.parameters.max_reward, score_micros
+        )
+        if not is_probe:
+            self.versions = [*self.versions, child][-self._kept_count :]
+            self.head_version, self._refusal_count = self.head_version + 1, 0
+            self._scores_micros.append(score_micros)
+            self._samples.append(self._checker.copy_detector.sample_weights(child))
+            self._history.add_sketch(self.head_version, measurement.sketch)
+            self._run_periodic_jobs()
+        return result._replace(credits=reward, score_micros=score_micros)
+
+    def _run_periodic_jobs(self) -> None:
+        terms, version = self._terms, self.head_version
+        if version >= self._gradient_version + compute_gradient_interval(
+            self._secret_data, version
+        ):
+            self._refresh_gradient()
+        if version >= terms[-1].steering.next_version:
+            terms.append(self._measure_terms(terms[-1]))
+        # The members of the pipeline keep the terms of their assignment.
+        if len(terms) > 1 and version >= terms[1].steering.version + self.parameters.pipeline_depth:
+            terms.popleft()
+
+    def _refresh_gradient(self) -> None:
+        anchor = average_weights(self.versions[-count_anchor_versions(self.head_version) :])
+        self._gradient_version = self.head_version
+        self._gradient = compute_secret_gradient(
+            self.runner, anchor, self._secret_data, self._generator, self.head_version
+        )
+
+    def _measure_terms(self, previous: _Terms) -> _Terms:
+        steering, metric = measure_steering(
+            self.runner,
+            self._secret_data,
+            self.model.recipe,
+            previous.limits,
+            previous.steering,
+            previous.metric,
+            self.versions,
+            self.head_version,
+            self._generator,
+            has_metric=True,
+        )
+        return _Terms(
+            steering,
+            decode_metric(encode_metric(metric), metric.manifest) if metric else previous.metric,
+            decode_limits(steering.limits_json) if steering.limits_json else previous.limits,
+        )

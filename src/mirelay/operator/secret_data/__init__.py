@@ -1,0 +1,1 @@
+"""Checks and rotates the validators' secret dataset."""

@@ -1,0 +1,124 @@
+"""Replaces the secret dataset of a running network. Requires torch."""
+
+import glob
+from pathlib import Path
+
+from mirelay.client.synchronizer import WeightsSynchronizer
+from mirelay.client.task_files import fetch_task
+from mirelay.client.transfers import download_blob
+from mirelay.operator.administration import Operator
+from mirelay.operator.configuration.layout import CONFIG_FILE, SECRET_DATA_NAME
+from mirelay.operator.configuration.node_files import copy_private_data
+from mirelay.operator.secret_data.secret_check import load_secret_file, stage_secret_file
+from mirelay.operator.secret_data.used_examples import UsedExamples
+from mirelay.operator.threads import run_cancellable_thread
+from mirelay.protocol.config_files import ConfigError, load_config
+from mirelay.protocol.network import Role
+from mirelay.protocol.node_config import ValidatorConfig
+from mirelay.protocol.types import Message
+from mirelay.storage.directories import create_temporary_directory, record_temporary_paths
+from mirelay.tasks.custom.pinning import load_pinned_task
+from mirelay.tasks.data.example_ids import count_shared_examples
+from mirelay.tasks.task import Dataset, Task
+from mirelay.tasks.training.runner import ModelRunner
+from mirelay.validator.secret_data import get_rotated_path
+
+
+class Rotation(Message, frozen=True):
+    secret_data_hash: str
+    file_name: str  # Each validator needs the dataset under this name, beside its current one.
+    copied_paths: tuple[str, ...]
+
+
+async def rotate_secret_data(directory: Path, secret_data: Path) -> Rotation:
+    """Copy the dataset to the validators in `directory`, then commit its hash. It is repeatable."""
+    operator = Operator.load(directory)
+    configured_paths = [
+        load_config(config_path, ValidatorConfig).secret_data
+        for config_path in _list_validator_configs(directory)
+    ]
+    used = UsedExamples(operator.directory)
+    with create_temporary_directory(operator.directory) as temporary_directory:
+        public_path = temporary_directory / "public-data"
+        async with operator.connect() as client:
+            specification = await fetch_task(client, temporary_directory)
+            status = await client.get_status()
+            head = await WeightsSynchronizer(client, temporary_directory).get_weights(
+                status.version
+            )
+            if specification.public_data is not None:
+                await download_blob(client, specification.public_data, public_path)
+        used.confirm_record(status.secret_data_hash)
+
+        def distribute_dataset() -> Rotation:
+            task = load_pinned_task(specification, operator.find_task_file())
+            runner, source = (
+                ModelRunner(task),
+                stage_secret_file(task, secret_data, temporary_directory),
+            )
+            names = configured_paths or [Path(SECRET_DATA_NAME + source.suffix)]
+            secret_data_hash = ""
+            for suffix in sorted({path.suffix for path in names}):  # A task may depend on it.
+                source = source.rename(source.with_suffix(suffix))
+                dataset, secret_data_hash = load_secret_file(
+                    runner, head, source, secret_data_hash or None, operator.directory
+                )
+            if secret_data_hash != status.secret_data_hash:
+                if specification.public_data is not None:
+                    _check_public_overlap(dataset, task.load_dataset(public_path))
+                _record_validator_files(used, task, configured_paths, secret_data_hash)
+                used.require_unused(dataset, secret_data_hash)
+            used.save_record(secret_data_hash, dataset, is_pending=True)
+            paths = [get_rotated_path(path, secret_data_hash) for path in configured_paths]
+            for path in paths:
+                with record_temporary_paths(operator.directory, path.with_name(f".{path.name}.")):
+                    copy_private_data(source, path)
+            file_name = get_rotated_path(names[0], secret_data_hash).name
+            return Rotation(secret_data_hash, file_name, tuple(map(str, paths)))
+
+        rotation = await run_cancellable_thread(distribute_dataset)
+    async with operator.connect() as client:
+        if (await client.get_status()).secret_data_hash != rotation.secret_data_hash:
+            await operator.rotate_secret(rotation.secret_data_hash)
+    used.confirm_record(rotation.secret_data_hash)
+    return rotation
+
+
+def _list_validator_configs(directory: Path) -> list[Path]:
+    return sorted(directory.glob(f"{Role.VALIDATOR}-*/{CONFIG_FILE}"))
+
+
+def _check_public_overlap(dataset: Dataset, public_data: Dataset) -> None:
+    if count := count_shared_examples(dataset, public_data):
+        raise ConfigError(f"secret_data shares {count} examples with the network's public dataset.")
+
+
+def _record_validator_files(
+    used: UsedExamples, task: Task, configured_paths: list[Path], new_hash: str
+) -> None:
+    """Record the datasets that an earlier release or another operator directory has distributed."""
+
+    def is_unrecorded_rotation(configured_path: Path, path: Path) -> bool:
+        """Decide by name, because an interrupted copy of a directory has another fingerprint."""
+        hash_prefix = path.stem[-16:]
+        return path == get_rotated_path(configured_path, hash_prefix) and not (
+            new_hash.startswith(hash_prefix) or used.has_record(hash_prefix)
+        )
+
+    paths = {
+        path.name: path
+        for item in configured_paths
+        for path in item.parent.glob(f"{glob.escape(item.stem)}*")
+        if path == item or is_unrecorded_rotation(item, path)
+    }
+    for path in paths.values():
+        try:
+            dataset = task.load_dataset(path)
+            if (name := dataset.compute_fingerprint()) != new_hash and not used.has_record(name):
+                used.save_record(name, dataset)
+        except OSError:
+            raise
+        except Exception as error:  # A custom task can raise any type.
+            raise ConfigError(
+                f"Cannot compare the new dataset with {path}: {error}. Restore or delete that file."
+            ) from error

@@ -1,0 +1,1 @@
+"""Copies versions to mirrors and archives."""

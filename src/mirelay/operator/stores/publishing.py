@@ -1,0 +1,99 @@
+"""Copies versions to a mirror. It is an anonymous client, so it can obtain only public files."""
+
+import logging
+import tempfile
+from collections.abc import AsyncIterator, Awaitable, Callable
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+from mirelay.client import transfers
+from mirelay.client.mirrors import get_blob_key, get_weights_key
+from mirelay.client.network_client import NetworkClient
+from mirelay.ledger.lineage import is_checkpoint
+from mirelay.operator.stores.object_store import ObjectStore
+from mirelay.protocol.api import MAX_PAGE_SIZE, SNAPSHOT_INTERVAL
+from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.records import Version
+from mirelay.protocol.types import BlobReference
+
+_logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class PublicFile:
+    key: str
+    size_bytes: int
+    download: Callable[[Path], Awaitable[object]]
+    read_verified: Callable[[Path], object]
+
+
+def describe_blob(client: NetworkClient, blob: BlobReference) -> PublicFile:
+    return PublicFile(
+        get_blob_key(blob.hash),
+        blob.size_bytes,
+        partial(transfers.download_large_blob, client, blob),
+        partial(transfers.verify_blob_file, blob.hash),
+    )
+
+
+def describe_segments(client: NetworkClient, version: Version) -> list[PublicFile]:
+    return [describe_blob(client, blob) for blob in version.segments]
+
+
+async def describe_weights(client: NetworkClient, version: Version) -> PublicFile:
+    return PublicFile(
+        get_weights_key(version),
+        (await client.get_genesis()).weights.size_bytes,
+        partial(transfers.download_weights, client, version, is_mirrored=True),
+        partial(transfers.read_verified_weights, version.weights_hash),
+    )
+
+
+async def iterate_versions(client: NetworkClient, start: int, stop: int) -> AsyncIterator[Version]:
+    while start < stop:
+        page = await client.get_versions(start, min(stop - start, MAX_PAGE_SIZE))
+        if not page:
+            raise RequestError(ErrorCode.NOT_FOUND, f"Version {start} does not exist.")
+        for version in page:
+            yield version
+        start += len(page)
+
+
+class Publisher:
+    def __init__(self, client: NetworkClient, store: ObjectStore) -> None:
+        self.uploaded_count = 0
+        self._client = client
+        self._store = store
+        self._next_version = 0
+
+    async def publish_head(self) -> int:
+        """Publish what a newcomer needs for the head, and return the head's version."""
+        head = (await self._client.get_head()).version
+        if self._next_version == 0:
+            for item in (await self._client.get_genesis()).frozen_blobs or ():
+                await self._publish_file(describe_blob(self._client, item.blob))
+        if metric := (await self._client.get_steering()).metric:
+            await self._publish_file(describe_blob(self._client, metric))
+        start = max(head - head % SNAPSHOT_INTERVAL, self._next_version)
+        async for version in iterate_versions(self._client, start, head + 1):
+            for file in describe_segments(self._client, version):
+                await self._publish_file(file)
+            if version.version % SNAPSHOT_INTERVAL == 0:
+                await self._publish_file(await describe_weights(self._client, version))
+                await self._delete_snapshot(version.version - 2 * SNAPSHOT_INTERVAL)
+            self._next_version = version.version + 1
+        return head
+
+    async def _delete_snapshot(self, number: int) -> None:
+        """Checkpoints stay, because the store may also belong to the archive."""
+        async for version in iterate_versions(self._client, max(number, 0), number + 1):
+            if not is_checkpoint(version):
+                await self._store.delete_object(get_weights_key(version))
+
+    async def _publish_file(self, file: PublicFile) -> None:
+        if not await self._store.contains(file.key):
+            with tempfile.TemporaryDirectory() as directory:
+                await file.download(path := Path(directory, "object"))
+                await self._store.upload_object(file.key, path)
+            self.uploaded_count += 1

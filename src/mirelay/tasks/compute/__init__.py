@@ -1,0 +1,1 @@
+"""Devices, precisions, kernels, threads and memory."""

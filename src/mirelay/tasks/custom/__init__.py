@@ -1,0 +1,1 @@
+"""Finds, hashes and loads the code of an operator's own task."""

@@ -1,0 +1,1 @@
+"""Selects, identifies and divides the examples of any task."""

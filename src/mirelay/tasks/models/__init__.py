@@ -1,0 +1,1 @@
+"""Creates, loads and protects the torch models of any task."""

@@ -1,0 +1,81 @@
+"""Polyak steps in a metric that all contributors share (journal/preconditioned-recipe.md)."""
+
+import torch
+from torch import Tensor, nn
+from torch.optim import Optimizer
+
+from mirelay.tasks.compute.backend import Backend
+from mirelay.tasks.metric.metric import Metric, TensorMetric
+from mirelay.tasks.task import TaskError
+from mirelay.tasks.training.muon import clip_singular_values, orthogonalize_matrix
+
+# The cost per parameter of Newton-Schulz iterations grows with the width of a matrix. Above this
+# width, only the largest singular values are equalized (journal/serial-arithmetic.md).
+MAX_ITERATED_WIDTH = 512
+_CLIPPED_RANK = 128
+_MIN_CLIPPED_SHARE = 1 / 41  # Three iterations amplify a small singular value by 41.
+
+
+class PreconditionedOptimizer(Optimizer):
+    """Accumulates the gradients of `steps_per_update` batches, which may be fractional.
+
+    To first order, an update lowers the loss of its batches by `lr` times that loss.
+    """
+
+    def __init__(
+        self,
+        model: nn.Module,
+        metric: Metric,
+        backend: Backend,
+        *,
+        rate: float,
+        steps_per_update: float,
+        is_orthogonalized: bool,
+    ) -> None:
+        self._metrics: dict[Tensor, TensorMetric] = {
+            model.get_parameter(name): item for name, item in metric.tensors.items()
+        }
+        super().__init__(list(self._metrics), {"lr": rate})
+        self._steps_per_update, self._is_orthogonalized = steps_per_update, is_orthogonalized
+        self._backend, self._dtype = backend, getattr(torch, backend.precision)
+        self._remaining_step_count, self._loss_sum = steps_per_update, 0.0
+
+    def add_batch(self, mean_loss: float) -> None:
+        """Call this after the backward pass of `mean_loss`."""
+        if mean_loss < 0:
+            raise TaskError(f"a batch has {mean_loss=:g}; a negative loss needs optimizer='adamw'")
+        self._loss_sum += mean_loss
+        self._remaining_step_count -= 1
+        if self._remaining_step_count < 0.5:
+            self._remaining_step_count += self._steps_per_update
+            self.step()
+
+    @torch.no_grad()
+    def step(self, closure: None = None) -> None:  # type: ignore[override]
+        """Apply and free the accumulated gradients, if there are any."""
+        directions, slope = {}, 0.0
+        for parameter, metric in self._metrics.items():
+            if (gradient := parameter.grad) is not None:
+                directions[parameter] = direction = self._compute_direction(metric, gradient)
+                slope += float(gradient.mul_(direction).sum())
+                parameter.grad = None
+        step_size = self.param_groups[0]["lr"] * self._loss_sum / slope if slope else 0.0
+        for parameter, direction in directions.items():
+            parameter.sub_(direction, alpha=step_size)
+        self._loss_sum = 0.0
+
+    def _compute_direction(self, metric: TensorMetric, gradient: Tensor) -> Tensor:
+        if not self._is_orthogonalized or gradient.ndim < 2:
+            return metric.multiply_tensor(gradient, -1)
+        whitened = metric.multiply_tensor(gradient, -0.5).flatten(1)
+        if not (norm := torch.linalg.vector_norm(whitened)):
+            return whitened.view_as(gradient)
+        result = whitened.div_(norm).to(self._dtype)
+        with self._backend.use_kernels():
+            if min(result.shape) > MAX_ITERATED_WIDTH:
+                clip_singular_values(result, _CLIPPED_RANK, min_share=_MIN_CLIPPED_SHARE)
+            else:
+                result = orthogonalize_matrix(result)
+        whitened.copy_(result)
+        whitened *= norm / torch.linalg.vector_norm(whitened)
+        return metric.multiply_tensor(whitened, -0.5).view_as(gradient)
