@@ -8,6 +8,7 @@ The scheduler and the ledger are real. Devices, links and the gate are modelled 
 import itertools
 import multiprocessing
 import statistics
+from dataclasses import replace
 
 import click
 
@@ -16,7 +17,26 @@ from tests.scheduling.relay_model import RelayModel, Workload
 HOUR_MS = 3_600_000
 # The share of each kind of newcomer, against 1 for the honest ones.
 HOSTILE_SHARES = {"vanish": 0.5, "cheat": 1, "liar": 1, "staller": 1, "spoiler": 1}
+HEADLINE = Workload(
+    {"newcomer": 200},
+    link_sigma=0.4,
+    gate_ms=400,
+    turn_ms=20_000,
+    tick_ms=200,
+    step_ms=700,
+    encode_ms=400,
+    snapshot_mbit=800,
+    delta_mbit=24,
+    training_range_ms=(3000, 20_000),
+    preparation_range_ms=(60_000, 300_000),
+    parameters={"pipeline_depth": 5},
+)
 WORKLOADS = {
+    "headline": HEADLINE,
+    **{
+        f"headline-{name}": replace(HEADLINE, newcomer_shares={"honest": 1, name: share})
+        for name, share in HOSTILE_SHARES.items()
+    },
     "honest": Workload({"honest": 200}),
     "one": Workload({"honest": 1}),
     "three": Workload({"honest": 3}),
@@ -62,13 +82,20 @@ def measure_workload(name, seed, hour_count):
     accepted_turns = [turn for turn in honest_turns if turn.version]
     rates = {account_id: device.downlink_mbit_s for account_id, device in model.devices.items()}
     slow_ids = set(sorted(rates, key=rates.get)[: len(rates) // 4])
+    gaps_s = [(end - start) / 1000 for start, end in itertools.pairwise(times_ms)]
+    percentiles_s = statistics.quantiles(gaps_s[len(gaps_s) // 4 :], n=100, method="inclusive")
     figures = {
         "paid_per_hour": len(times_ms) / hour_count,
         "in_second_half": 2
         * sum(2 * item > hour_count * HOUR_MS for item in times_ms)
         / hour_count,
         "first_version_s": times_ms[0] / 1000,
-        "max_gap_s": max(end - start for start, end in itertools.pairwise(times_ms)) / 1000,
+        "max_gap_s": max(gaps_s),
+        "median_gap_s": percentiles_s[49],
+        "p99_gap_s": percentiles_s[98],
+        "download_mb": statistics.fmean(
+            model.devices[turn.account_id].downloaded_mbit / 8 for turn in accepted_turns
+        ),
         "turn_s": statistics.fmean(map(measure_training_s, accepted_turns)),
         "lineage_share": sum(map(measure_training_s, accepted_turns))
         / sum(map(measure_training_s, honest_turns)),

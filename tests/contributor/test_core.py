@@ -263,8 +263,10 @@ def test_frozen_layers_are_computed_between_the_draw_and_the_turn():
     assert device.core.create_presence("device", 1).weights_hash is None
 
     device.receive_reply(QueueState.CALLED, 1)
-    device.run_effects()  # The running batch delays neither the download nor the announcement.
-    assert device.core.create_presence("device", 2).weights_hash == "hash"
+    device.run_effects()
+    assert device.core.create_presence("device", 2).weights_hash is None
+    device.finish_effect(effects.FillCache, False)
+    device.run_effects()
+    assert device.core.create_presence("device", 3).weights_hash == "hash"
     device.receive_head(1)
-    device.finish_effect(effects.FillCache, True)
     assert device.find_effect(effects.FillCache) is None

@@ -13,9 +13,7 @@ from mirelay.protocol.commands import GateDecision
 from tests.deterministic.network_definition import OPERATOR_KEY
 from tests.scheduling.harness import Harness
 
-TURN_MS, STEP_MS = 180_000, 500
-TRAINING_STEP_MS, ENCODING_MS = 2000, 1500
-SNAPSHOT_MBIT, DELTA_MBIT = 6400, 448
+TURN_MS = 180_000
 
 
 @dataclass(frozen=True)
@@ -32,6 +30,13 @@ class Workload:
     behaviors: dict[str, int]
     link_sigma: float = 0.0  # Of the logarithm of the rates, around 100 Mbit/s down and 20 up.
     gate_ms: int = 4000
+    turn_ms: int = TURN_MS
+    tick_ms: int = 500  # The clock's resolution, which is also the latency of a message.
+    step_ms: int = 2000
+    encode_ms: int = 1500
+    snapshot_mbit: int = 6400
+    delta_mbit: int = 448
+    preparation_range_ms: tuple[int, int] | None = None  # From a call to its first download.
     training_range_ms: tuple[int, int] = (TURN_MS, TURN_MS)  # How long collections last.
     parameters: dict[str, int] = field(default_factory=dict)
     newcomer_shares: dict[str, int] = field(
@@ -44,10 +49,10 @@ class RelayModel(Harness):
         depth = workload.parameters.get("pipeline_depth", 4)
         defaults = {
             "pipeline_depth": depth,
-            "turn_duration_ms": TURN_MS,
-            "turn_timeout_ms": TURN_MS + TURN_MS // depth,
-            "slot_ms": TURN_MS // depth,
-            "lease_ms": 10_000,
+            "turn_duration_ms": workload.turn_ms,
+            "turn_timeout_ms": workload.turn_ms + workload.turn_ms // depth,
+            "slot_ms": workload.turn_ms // depth,
+            "lease_ms": max(workload.turn_ms // 18, 3000),
             "gate_timeout_ms": 600_000,
         }
         super().__init__(0, seed, **defaults | workload.parameters)
@@ -65,7 +70,7 @@ class RelayModel(Harness):
 
     def run_until(self, end_ms):
         while self.clock.time_ms < end_ms:
-            self.advance_clock(STEP_MS)
+            self.advance_clock(self.workload.tick_ms)
             while self._wakeups[0][0] <= self.clock.time_ms:
                 process = heapq.heappop(self._wakeups)[2]
                 if (delay_ms := next(process, None)) is not None:
@@ -94,7 +99,7 @@ class Device:
     """Its generator methods yield the time until their next action."""
 
     def __init__(self, model, account_id, behavior):
-        self._model, self.account_id = model, account_id
+        self._model, self._workload, self.account_id = model, model.workload, account_id
         self._is_newcomer, generator = behavior == "newcomer", model.generator
         if self._is_newcomer:
             shares = model.workload.newcomer_shares
@@ -105,11 +110,12 @@ class Device:
         bytes_per_s = 125_000 * self.downlink_mbit_s
         self._budget = TurnBudget(
             slot_ms=model.state.parameters.slot_ms,
-            byte_count=125_000 * DELTA_MBIT,
-            encode_ms=ENCODING_MS,
+            byte_count=125_000 * self._workload.delta_mbit,
+            encode_ms=self._workload.encode_ms,
             uplink_bytes_per_s=bytes_per_s / 5,
         )
-        self.attempt_count = 0
+        self.attempt_count = self.downloaded_mbit = 0
+        self._prepared_ms = None
         self._version = None  # Of its weights.
         self._download = None  # The version, and the time of its arrival.
 
@@ -117,7 +123,7 @@ class Device:
         while True:
             while (reply := self._poll_leader()).state is not QueueState.ASSIGNED:
                 is_active = reply.state is QueueState.CALLED and self.behavior != "idle"
-                yield STEP_MS if is_active else reply.poll_interval_ms
+                yield self._workload.tick_ms if is_active else reply.poll_interval_ms
             yield from self._run_turn()
             if self._is_newcomer:
                 self._model.add_device("newcomer")
@@ -147,19 +153,21 @@ class Device:
                 if reply.slot is SlotState.SUBMIT and now_ms >= upload_end_ms:
                     model.scheduler.authorize_submission(turn.turn_id)
                     model.submit_turn(turn)
-            yield STEP_MS
+            yield self._workload.tick_ms
 
     def _compute_delivery_ms(self, slot_elapsed_ms):
         if self.behavior == "spoiler":
-            return self._budget.slot_ms - slot_elapsed_ms - 3 * STEP_MS
+            return self._budget.slot_ms - slot_elapsed_ms - 3 * self._workload.tick_ms
         if self.behavior == "staller" or self._version != self._model.state.head.version:
             return math.inf
-        self.byte_share = Pacer(self._budget).compute_byte_share(slot_elapsed_ms + TRAINING_STEP_MS)
+        self.byte_share = Pacer(self._budget).compute_byte_share(
+            slot_elapsed_ms + self._workload.step_ms
+        )
         self.attempt_count += 1
         return (
-            TRAINING_STEP_MS
-            + ENCODING_MS
-            + self.byte_share * 5000 * DELTA_MBIT / self.downlink_mbit_s
+            self._workload.step_ms
+            + self._workload.encode_ms
+            + self.byte_share * 5000 * self._workload.delta_mbit / self.downlink_mbit_s
         )
 
     def _poll_leader(self, progress=0.0):
@@ -171,18 +179,25 @@ class Device:
         fields = {"weights_hash": weights_hash, "progress": progress}
         model.presence_fields[self.account_id] = fields
         reply = model.poll_presence(self.account_id)
-        if reply.head and reply.head_version != self._version and not self._download:
+        if reply.head and self._prepared_ms is None:
+            range_ms = self._workload.preparation_range_ms
+            self._prepared_ms = reply.time_ms + (
+                model.generator.uniform(*range_ms) if range_ms else 0
+            )
+        is_prepared = reply.head and reply.time_ms >= self._prepared_ms
+        if is_prepared and reply.head_version != self._version and not self._download:
             self._start_download(reply.head_version)
         return reply
 
     def _start_download(self, version):
-        size_mbit = SNAPSHOT_MBIT + version % 16 * DELTA_MBIT
+        size_mbit = self._workload.snapshot_mbit + version % 16 * self._workload.delta_mbit
         if self._version is not None:
-            size_mbit = min(size_mbit, (version - self._version) * DELTA_MBIT)
+            size_mbit = min(size_mbit, (version - self._version) * self._workload.delta_mbit)
         duration_ms = (
             0
             if self.behavior in ("liar", "staller", "spoiler")
             else 1000 * size_mbit / self.downlink_mbit_s
         )
         if self.behavior != "idle":
+            self.downloaded_mbit += size_mbit
             self._download = version, self._model.clock.time_ms + duration_ms

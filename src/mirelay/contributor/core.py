@@ -95,6 +95,11 @@ class ContributorCore:
         return self.reply is not None and self.reply.state is QueueState.CALLED
 
     @property
+    def _can_follow_head(self) -> bool:
+        """Frozen layers can take minutes, which would use up a turn, and many downloads."""
+        return self._is_called and (self.is_cache_filled or not self.has_frozen_layers)
+
+    @property
     def _should_fill_cache(self) -> bool:
         """Whether it can be called. An earlier start would keep torch in memory for days."""
         reply = self.reply
@@ -279,7 +284,7 @@ class ContributorCore:
         if (machine := self.turn_machine) is not None:
             is_permitted = machine.can_replace_version(self._held_version)
         else:
-            is_permitted = (self._is_called and self.is_available) or (
+            is_permitted = (self._can_follow_head and self.is_available) or (
                 self._should_fill_cache and self._held_version is None
             )
         # The practice steps of the preparation leave no memory for the head.
@@ -325,7 +330,7 @@ class ContributorCore:
 
     def _get_ready_hash(self) -> str | None:
         """A device announces weights only if it can complete a turn, since that locks a deposit."""
-        is_ready = self._is_called and self._is_prepared and self.accepts_calls
+        is_ready = self._can_follow_head and self._is_prepared and self.accepts_calls
         return self._held_hash if is_ready else None
 
     def _get_announcement(self) -> _Announcement:

@@ -14,6 +14,7 @@ from mirelay.scheduling.presence import PresenceTable
 
 _DRAW_INTERVAL_MS = 100
 _MAX_CALL_COUNT = 128  # Beyond it, a skipped call is replaced by one other call instead of two.
+_FROZEN_LAYERS_TIMEOUT_MS = 1_800_000  # Extends a call, whose device computes them first.
 # A device that stays online until its call times out is deferred at once.
 _TIMEOUT_FAILURE_COUNT = 2
 # While skipped calls block the pipeline, recent authors come first, except for every eighth turn.
@@ -63,6 +64,8 @@ class CallList:
         state = self._state
         commands = []
         expired_ms = time_ms - state.parameters.call_timeout_ms
+        if state.genesis.frozen_blobs:
+            expired_ms -= _FROZEN_LAYERS_TIMEOUT_MS
         for account_id, call in list(self._calls.items()):
             device = self._presence.find_online_device(account_id, time_ms)
             if account_id not in state.tickets:
