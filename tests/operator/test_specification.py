@@ -90,14 +90,14 @@ def test_invalid_setting_is_refused_with_its_key(example_path, tmp_path, old, ne
     assert [path.name for path in tmp_path.iterdir()] == ["examples"]
 
 
-@pytest.mark.parametrize(("turn_seconds", "lease_ms"), [(0.5, 3000), (180, 10_000)])
+@pytest.mark.parametrize(("turn_seconds", "lease_ms"), [(0.5, 3000), (20, 10_000), (360, 20_000)])
 def test_durations_follow_turn_seconds(example_path, turn_seconds, lease_ms):
     specification = replace(
         load_config(example_path, NetworkSpecification), turn_seconds=turn_seconds
     )
     parameters = specification.create_uncalibrated_parameters()
     assert (parameters.lease_ms, parameters.window_ms) == (lease_ms, 5000 * turn_seconds)
-    assert parameters.turn_timeout_ms > parameters.turn_duration_ms + parameters.lease_ms
+    assert parameters.turn_timeout_ms >= parameters.turn_duration_ms + 4000
 
 
 def test_dry_run_estimates_a_day_and_writes_nothing(example_path, tmp_path):

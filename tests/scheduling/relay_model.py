@@ -52,7 +52,7 @@ class RelayModel(Harness):
             "turn_duration_ms": workload.turn_ms,
             "turn_timeout_ms": workload.turn_ms + workload.turn_ms // depth,
             "slot_ms": workload.turn_ms // depth,
-            "lease_ms": max(workload.turn_ms // 18, 3000),
+            "lease_ms": 10_000,
             "gate_timeout_ms": 600_000,
         }
         super().__init__(0, seed, **defaults | workload.parameters)

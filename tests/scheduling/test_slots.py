@@ -197,3 +197,13 @@ def test_nobody_is_admitted_while_three_ready_members_wait():
     pipeline.submit_turn(pipeline.turns[0])
     pipeline.advance_time(500)
     assert len(pipeline.state.turns) == 4
+
+
+def test_poll_of_a_member_is_answered_before_its_client_repeats_it():
+    harness = Harness(lease_ms=10_000, slot_ms=4000)
+    member, called = harness.accounts
+    harness.assign_turn(member)
+    harness.poll_presence(called, has_head=False)
+    assert harness.scheduler.compute_hold_ms(called) == 2000
+    harness.poll_presence(called)
+    assert [harness.scheduler.compute_hold_ms(item) for item in (member, called)] == [500, 500]

@@ -30,7 +30,7 @@ from mirelay.contributor.tickets import agree_to_deposit, can_cover_deposit, joi
 from mirelay.contributor.turn_machine import StopMode
 from mirelay.contributor.work import WorkOptions
 from mirelay.contributor.worker import Worker
-from mirelay.protocol.api import Presence, PresenceReply
+from mirelay.protocol.api import Presence, PresenceReply, compute_late_reply_ms
 from mirelay.protocol.commands import SubmitTurn, WithdrawalCause, WithdrawTurn
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.records import Turn
@@ -43,9 +43,6 @@ _REFUND_CHECK_INTERVAL_S = 2.0
 # The leader holds a poll for up to one interval, and a lease lasts four from the previous poll.
 _RECONNECT_MARGIN_SHARE = 0.25  # Of that interval.
 _MIN_RECONNECT_MARGIN_MS = 250  # Otherwise one handshake delays a poll enough to cause the next.
-# A reply that a slow link delays looks like a held poll, and can announce a slot.
-_MAX_HOLD_SHARE = 0.25  # Of the slot.
-_MIN_HOLD_S = 1.0
 _STOP_SIGNAL_DELAY_S = 0.5  # A signal to the process group can end a task's child process first.
 
 _logger = logging.getLogger(__name__)
@@ -329,7 +326,7 @@ class Contributor(Worker):
         """The first repetition is immediate, because the first measurement includes imports."""
         for attempt_index in itertools.count():
             parameters = await self.client.get_parameters()
-            self._max_hold_s = max(_MAX_HOLD_SHARE * parameters.slot_ms / 1000, _MIN_HOLD_S)
+            self._max_hold_s = compute_late_reply_ms(parameters) / 1000
             budget = self.practice_budget
             if self.core.turn is not None or budget.startup_ms <= parameters.turn_timeout_ms:
                 self.is_too_slow = False

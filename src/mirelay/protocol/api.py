@@ -286,3 +286,8 @@ class ValidatorProblem(Message, frozen=True):
     """Why a validator takes no jobs."""
 
     message: Text
+
+
+def compute_late_reply_ms(parameters: Parameters) -> int:
+    """A reply that a slow link delays looks like a held poll, and can announce a slot."""
+    return max(parameters.slot_ms // 4, 1000)

@@ -17,6 +17,7 @@ from mirelay.protocol.api import (
     QueueState,
     SlotState,
     UploadDeclaration,
+    compute_late_reply_ms,
 )
 from mirelay.protocol.commands import LeaderCommand
 from mirelay.protocol.errors import ErrorCode, RequestError
@@ -148,7 +149,12 @@ class Scheduler:
         state = self._state
         turn = state.find_pending_turn(account_id)
         terms = state.parameters if turn is None else state.get_terms(turn)
-        return min(terms.heartbeat_interval_ms, MAX_WAIT_MS)
+        hold_ms = min(terms.heartbeat_interval_ms, MAX_WAIT_MS)
+        device = self.presence.find_online_device(account_id, self.clock.time_ms)
+        if turn is None and not (device and device.presence.weights_hash):
+            return hold_ms
+        # A later reply would make the device repeat its poll on a new connection to each replica.
+        return min(hold_ms, compute_late_reply_ms(state.parameters) // 2)
 
     def authorize_submission(self, turn_id: int) -> None:
         self.slots.update_slots()

@@ -191,7 +191,8 @@ def derive_durations(turn_ms: int, pipeline_depth: int) -> Mapping[str, int]:
     return {
         "turn_duration_ms": turn_ms,
         "turn_timeout_ms": turn_ms + max(4000, turn_ms // pipeline_depth),
-        "lease_ms": max(3000, turn_ms // 18),
+        # 10 s outlast two requests that time out, on a busy laptop or a new wireless network.
+        "lease_ms": max(3000, min(turn_ms // 2, 10_000), turn_ms // 18),
         "gate_timeout_ms": 3 * turn_ms + 60_000,
         "window_ms": 5 * turn_ms,
     }
