@@ -12,7 +12,7 @@ from pathlib import Path
 import matplotlib
 from matplotlib.figure import Figure
 
-DEFAULT_OUTPUT = Path(__file__).parents[1] / "docs" / "accuracy-curves.svg"
+DEFAULT_OUTPUT = Path(__file__).parents[1] / "journal" / "accuracy-curves.svg"
 STYLES = {
     "Pooled training on 8 cores, without privacy": {"color": "#000000", "linestyle": ":"},
     "Mirelay": {"color": "#0072b2", "linewidth": 2.5},

@@ -1,6 +1,6 @@
 """Searches classes, positions and shapes for a forgery against the longest honest first turn.
 
-docs/challenges.md has the results. Run with OMP_NUM_THREADS=1.
+journal/challenges.md has the results. Run with OMP_NUM_THREADS=1.
 """
 
 import functools

@@ -1,4 +1,4 @@
-"""Runs everything that docs/performance.md reports for one real-data scenario and one seed.
+"""Runs everything that journal/earlier-figures.md reports for one real-data scenario and one seed.
 
     python -m benchmarks.learning_speed SCENARIO OUTPUT_DIRECTORY --seed 1 --data PATH
 

@@ -1,4 +1,4 @@
-"""Prepares the inputs of scenarios/real from public downloads. docs/real-data.md has the sources.
+"""Prepares the inputs of scenarios/real from public downloads (journal/earlier-figures.md).
 
 python benchmarks/real_data.py photos CIFAR-10-images OUTPUT_DIRECTORY
 python benchmarks/real_data.py text DIRECTORY_OF_DEB_FILES OUTPUT_DIRECTORY

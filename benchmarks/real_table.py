@@ -1,4 +1,4 @@
-"""Prints the tables of docs/performance.md from the directories of `benchmarks.learning_speed`.
+"""Prints the tables of journal/earlier-figures.md from the output of `learning_speed`.
 
     python -m benchmarks.real_table runs/*-[123]
 

@@ -152,7 +152,8 @@ list the open ones. [Fault schedules](fault-schedules.md) describes what the sim
 - [Library assumptions](library-assumptions.md): the code against its libraries' documentation.
 - [The design reviews](design-review.md): what was restructured, and what was left.
 - [User journeys](user-journeys.md): the product, used from the manual alone.
-- [The manual](manual.md), [reference details](reference-details.md): what the docs leave out.
+- [The manual](manual.md), [reference details](reference-details.md) and [exact rules](manual-details.md): what the docs leave out.
+- [Earlier figures](earlier-figures.md): measurements that left the manual, with their commands.
 - [The baseline of 0.4.0](round-baseline.md): its commit, and its figures on real data.
 - [The baseline](baseline.md): the first complete relay, with its [report](baseline-report.json).
 - [Validation at full size](full-size-validation.md): validators and replicas at 200M parameters.

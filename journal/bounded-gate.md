@@ -52,7 +52,7 @@ It needs the logits, so it was not worth keeping their recording.
 
 ## Chains with `whitened-muon`, the default
 
-Seed 10, 108 honest turns, and a strategy in every tenth turn. [docs/strategies.md](../docs/strategies.md) has the reported seeds.
+Seed 10, 108 honest turns, and a strategy in every tenth turn. [docs/strategies.md](../docs/performance.md#cheaters) has the reported seeds.
 
 | Strategy | Accepted, of 12 | Loss | Recall of the relabelled class |
 |---|---|---|---|

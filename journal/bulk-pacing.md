@@ -85,7 +85,7 @@ A called device can pass its token on. That gains four unpaced connections in ea
 
 ## Against the roofline
 
-The roofline is the link, less the chain's 2 to 90 Mbit/s. [docs/scale.md](../docs/scale.md) has the runs. Once the search from 8 MB/s has
+The roofline is the link, less the chain's 2 to 90 Mbit/s. [docs/scale.md](../docs/performance.md#crowds) has the runs. Once the search from 8 MB/s has
 ended, after 4.6 s, downloads fill about 93% of 1 Gbit/s. In the surge, few downloaders are online during the first 10 s. Yielding the CPU and the slower search then
 lowered its share of the links from 76% to 65 to 75%, because the new leader stays under 40% for 20 to 40 s.
 

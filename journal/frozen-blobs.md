@@ -61,7 +61,7 @@ The rest is the comparison with the original model in float32.
 
 ## Results
 
-[Weights](../docs/weights.md#memory) has the peaks. SmolLM2-1.7B ran with one replica, one validator, and a new `mirelay contribute --once` for each turn,
+[Weights](../docs/performance.md#resources) has the peaks. SmolLM2-1.7B ran with one replica, one validator, and a new `mirelay contribute --once` for each turn,
 on Schema-Guided Dialogue. Its learning rate was fixed at 0.4. The validator read its secret examples' frozen layers from the cache of `init`, and
 the contributors had no such cache. Times are from assignment to submission. The cores were shared, so they are upper bounds.
 

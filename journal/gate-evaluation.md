@@ -4,7 +4,7 @@
 
 The first gate met its targets on the two synthetic tasks that it was tuned on, against cheaters who skipped
 the self-check, and missed them on real data. The rule that replaced it ([validation-rule.md](validation-rule.md))
-needed an evaluation that cannot flatter it in the same ways. [docs/strategies.md](../docs/strategies.md) has the
+needed an evaluation that cannot flatter it in the same ways. [docs/strategies.md](../docs/performance.md#cheaters) has the
 reported figures. Numbers below are from the tuning seeds 0 and 100 to 107, unless a seed is named.
 
 ## The benchmark

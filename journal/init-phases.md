@@ -33,7 +33,7 @@ Longer conversations take longer. On about one busy core, the three networks bel
 
 ## The three networks
 
-The results are in the [tutorial](../docs/tutorial.md#measured). All three networks shared 7 hyperthreads of a saturated machine with their baselines, and ran builds that preceded the
+The results are in the [tutorial](../docs/performance.md#quality). All three networks shared 7 hyperthreads of a saturated machine with their baselines, and ran builds that preceded the
 final one. The wheel's dependencies came from the development environment. No setting was tuned on their data.
 
 - The photo network used 112 pixels and 3 blocks, since the defaults need six times the CPU. The chat network's version 0 preceded the limit of two epochs.

@@ -1,6 +1,6 @@
 # Joining with one link
 
-A newcomer had to paste an invite and a personal voucher, about 1,800 characters. [docs/joining.md](../docs/joining.md) has the commands.
+A newcomer had to paste an invite and a personal voucher, about 1,800 characters. [docs/joining.md](../docs/operating.md#inviting-contributors) has the commands.
 The choices follow by reasoning, and only the chosen ones were built.
 
 **The link has addresses and a pin,** 160 bits of a hash of the network id and the authority's certificate. The client fetches the invite

@@ -57,7 +57,7 @@ and 150 ms. Ten honest contributors ran on three more, at depth 4 and an interva
 reads a second. Each fault lasted 35 s. The target was 80% of the version rate within 15 s, and no lost credit.
 At 59db1f3:
 
-| The leader | [Successor](../docs/consensus.md#handovers) after | Versions a minute before | From 14 to 34 s | Longest gap |
+| The leader | [Successor](../docs/consensus.md#slow-replicas) after | Versions a minute before | From 14 to 34 s | Longest gap |
 |---|---|---|---|---|
 | Has 400 ms of delay | 5.6 s | 27.2 | 27.4 | 4.7 s |
 | Has a disk of 15 operations a second | 4.9 s | 28.3 | 27.1 | 3.8 s |

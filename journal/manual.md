@@ -368,3 +368,11 @@ in its own network namespace, with Prometheus 2.42. `systemd-analyze verify` rep
 network then accepted a turn, and recovered from a killed replica, a lost majority and the expiry of
 all ten certificates. `ssh` was replaced by `nsenter`, and PyPI by a directory of wheels. Real DNS,
 firewalls, reboots and an upgrade between two releases were not tried.
+
+## The second reduction
+
+The manual grew again, to 40,700 words in 41 pages: each feature had added a page, and each fix a sentence. The install steps, the parameters' defaults and the same figures each stood in
+several places, and had diverged. One page still called the payout reference public, and two gave different default depths.
+
+Pages now follow a reader's task, and there are 24. A rule stays if a reader must act on it. If a command's message names the case and its remedy, the manual omits it.
+The specifications for client authors shrank least. [The exact rules](manual-details.md) and [the earlier figures](earlier-figures.md) moved here.

@@ -4,7 +4,7 @@ Earlier comparisons used private copies of the recipe and the gate, on reduced m
 codec, steering, gate, score and reward on the built-in tasks. Its strategies were written apart from the gate, against its source.
 
 **Result: no single strategy raised the loss by over 0.6%, but the relay is 4 to 5 points below pooled training on photos, and a rare class can be relabelled.**
-[docs/real-data.md](../docs/real-data.md) and [docs/strategies.md](../docs/strategies.md) have the final tables, from the source of 26a62ef1.
+[docs/real-data.md](../docs/performance.md) and [docs/strategies.md](../docs/performance.md#cheaters) have the final tables, from the source of 26a62ef1.
 
 ## Method, and where it flatters
 

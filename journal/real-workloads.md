@@ -4,7 +4,7 @@
 
 Every speed figure so far came from synthetic data. Later changes need fixed workloads on real data, with a
 baseline that is not easy to beat: a weak one would fake their gains. A run should fit 15 minutes on eight
-cores. [docs/real-data.md](../docs/real-data.md) has the commands.
+cores. [docs/real-data.md](../docs/performance.md) has the commands.
 
 All numbers are from **seed 0**, one run each, on one thread of loaded 8-core AMD EPYC virtual machines.
 `turn_seconds` applied, so the steps within a row differ by up to 11%. The test set has 2,048 examples.

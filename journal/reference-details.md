@@ -288,7 +288,7 @@ The encoder is not part of the format. It quantizes all layered chunks with one 
 
 ### Segments of a turn
 
-The stock client sends one segment, after its last step, and [sizes it](../docs/client.md#steps-of-a-turn) to arrive at the turn's due time. A submission may have several, each of which carries what the earlier ones left unsent. [Upload timing](upload-timing.md) compares both.
+The stock client sends one segment, after its last step, and [sizes it](../docs/contributing.md) to arrive at the turn's due time. A submission may have several, each of which carries what the earlier ones left unsent. [Upload timing](upload-timing.md) compares both.
 
 ### A snapshot's header
 
@@ -320,13 +320,13 @@ The header is compact JSON padded with spaces to a multiple of 8 bytes. It has t
 | Stored | Version | Where the version is |
 |---|---|---|
 | [Ledger entries](../docs/formats.md#the-ledger), in the log and in exports | 2 | `format_version` of each entry |
-| The ledger's [rules](../docs/formats.md#changing-the-rules) | 4 | `rules_version` of each entry |
+| The ledger's [rules](../docs/formats.md#changing-the-rules-or-a-format) | 4 | `rules_version` of each entry |
 | The [consensus log](../docs/consensus.md#log-storage), `log.sqlite` | 1 | The first byte of its record of term and vote |
 | The record of a log's lost end, `log.sqlite.loss` | None | An unreadable one means a loss of unknown extent |
 | The blob store, `store/` | 1 | Its file `format` |
-| [Segments](../docs/weights.md#segment) | 2 | Bytes 4 to 7 |
-| [Tensor manifests](../docs/weights.md#manifest) | 1 | `format_version` |
-| [Weight snapshots](../docs/weights.md#snapshot) and exported models | 1 | The metadata key `mirelay.format_version` |
+| [Segments](../docs/formats.md#segment) | 2 | Bytes 4 to 7 |
+| [Tensor manifests](../docs/formats.md#manifest) | 1 | `format_version` |
+| [Weight snapshots](../docs/formats.md#snapshot) and exported models | 1 | The metadata key `mirelay.format_version` |
 | Calibration, in entry 1 | 2 | `format_version` |
 | Photo packs | 1 | `format_version` in their safetensors metadata |
 | Synthetic datasets and trigger evidence | 1 | `format_version` |
@@ -342,7 +342,7 @@ The header is compact JSON padded with spaces to a multiple of 8 bytes. It has t
 | Backups | 1 | `format_version` in `backup.json` |
 | Payout batches | 2 | The first column |
 | The [write counter](../docs/consensus.md#recovery) | 1 | The first array item |
-| A contributor's [state files](../docs/client.md#state-directory); `used-examples.msgpack` | 1; 2 | `format_version` |
+| A contributor's [state files](../docs/contributing.md#state-directory); `used-examples.msgpack` | 1; 2 | `format_version` |
 | A contributor's photo signatures | 1 | The file name |
 | The duration of a task's shortest turn, `operator/minimum-turn.json`, which is optional | 1 | `format_version` |
 | JSON logs | 1 | `format_version` of each line |
@@ -434,12 +434,12 @@ Each process draws a random boot nonce and is either ACTIVE or RECOVERING.
 3. The leader appends a `Rejoin` entry for each RECOVERING process. That process becomes ACTIVE once
    its log is committed and durable through that entry, and it holds the blobs that its log names.
 4. A leader that no ACTIVE majority elected marks its first entry as a cold start. The ledger then
-   [holds payouts](../docs/operating.md#paying-withdrawals), because a majority's disks may be old.
+   [holds payouts](../docs/payouts.md), because a majority's disks may be old.
 
 The write counter is a file under `/dev/shm/mirelay-<uid>/` that names the last log write. It
 survives a process crash, but not a reboot. macOS has no counter, so every start there is RECOVERING.
 A single replica keeps its counter on disk, and refuses to start on a log that lost a write
-([operating.md](../docs/recovery.md#a-single-replica)).
+([operating.md](../docs/recovery.md#damaged-logs)).
 
 ### Handovers
 
@@ -461,7 +461,7 @@ the next minimum is four times as long, up to an hour. The leader logs each hand
 The leader stops proposing, waits until its log is committed and on the successor's disk, and asks the
 successor to start an election without a pre-vote. If it still leads after 2.1 s, it resumes, and avoids that
 successor for 30 s. Pending turns continue under the new leader. A slow leader and a handover are both
-[network faults](../docs/pipeline.md#fees). Reports and handovers start once rules version 2 is active.
+[network faults](../docs/pipeline.md). Reports and handovers start once rules version 2 is active.
 
 ### Log storage
 

@@ -12,7 +12,7 @@ That rule never fined honest people, but reused data earned honest pay and raise
 Chains of 64 honest turns on seven tasks, under the old rule, stored each submission's secret outputs and 32,768 of its
 weights. Candidate statistics were replayed on those records, and the winners then ran in new chains. All figures here are from
 the tuning seeds 31 to 36; seed 36 has nearly single-class collections (Dirichlet 0.03) and is reported apart. The scripts were
-not kept. [docs/strategies.md](../docs/strategies.md) has the frozen rule on other seeds and two new tasks.
+not kept. [docs/strategies.md](../docs/performance.md#cheaters) has the frozen rule on other seeds and two new tasks.
 
 ## Diagnosis
 

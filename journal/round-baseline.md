@@ -5,7 +5,7 @@
 
 ## Method
 
-From a plain copy of that commit, with the data of [docs/real-data.md](../docs/real-data.md):
+From a plain copy of that commit, with the data of [docs/real-data.md](../docs/performance.md):
 
     taskset -c 0-7 mirelay simulate scenarios/real/NAME.toml --seed 1 --data photos --report NAME.json
 

@@ -1,7 +1,7 @@
 # Slots under attack
 
 Without fees, stalling is free for anyone who can open accounts. Does the chain keep 85% of its honest rate when a third of
-all turns vanish, and 75% when half of all members stall? [docs/fault-tests.md](../docs/fault-tests.md#stallers) has the current figures.
+all turns vanish, and 75% when half of all members stall? [docs/fault-tests.md](../docs/performance.md#cheaters) has the current figures.
 
 ## Method
 

@@ -68,7 +68,7 @@ cost 180 credits, and an honest withdrawal 2 s earlier cost 260. Now only the ac
 Nearly everyone in the target workload is on a first turn, so proven accounts do not help there. A proof of readiness before
 the promotion does not either: a staller can give it and then stall. Any time that a slow honest device may take, a staller can take
 too. So the remaining lever is that time. Each device now reports its latency. After failures a holder gets twice that, and then only
-devices near the median get a turn. [The pipeline](../docs/pipeline.md#latency) has the rule.
+devices near the median get a turn. [The pipeline](../docs/pipeline.md) has the rule.
 
 Paid turns per hour while half of all newcomers stall, on seed 0 unless stated. The stallers report an honest latency of 14 s, or 45 s.
 

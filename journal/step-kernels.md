@@ -2,7 +2,7 @@
 
 The step of the `large` preset reached a quarter of the processor's bfloat16 rate. The target was 65%.
 **The classifier is at the target, with 61 to 68% (58 to 78% in another run). `masked-photos` misses it, with 54 to 60%
-(45 to 49% while the machine was oversubscribed, and 50 to 60% on one thread).** [docs/devices.md](../docs/devices.md)
+(45 to 49% while the machine was oversubscribed, and 50 to 60% on one thread).** [docs/devices.md](../docs/recipe.md#devices-and-precision)
 has all six models. The machine, an EPYC of family 26, had a load of 20 to 40 on 32 cores, so `benchmarks/step.py`
 alternates single steps. It counts only the operations that are executed.
 

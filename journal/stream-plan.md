@@ -42,7 +42,7 @@ An estimate that is ten times too high still costs 110 s in the planner's simula
 
 ## Check on new seeds
 
-[docs/weights.md](../docs/weights.md) has the results on seeds 101 and 102, with the constants fixed. At 20 Mbit/s the plan costs 5-7% of the turns, more than the 2-4% of the tuning run that it was chosen on, so part of that gain was selection. The tuning run also had its second segment at 95% of the turn, not at 92-94%. 3.8 bits, or 95 MB at full size, gain 2-4 points on the new seeds, where the tuning run showed at most 2. The default was not changed on these seeds. Slow links cost more than in the tuning run too.
+[docs/weights.md](../docs/formats.md) has the results on seeds 101 and 102, with the constants fixed. At 20 Mbit/s the plan costs 5-7% of the turns, more than the 2-4% of the tuning run that it was chosen on, so part of that gain was selection. The tuning run also had its second segment at 95% of the turn, not at 92-94%. 3.8 bits, or 95 MB at full size, gain 2-4 points on the new seeds, where the tuning run showed at most 2. The default was not changed on these seeds. Slow links cost more than in the tuning run too.
 
 Every fifth turn went through the self-check and the gate, with thresholds calibrated on single segments. On images all 32 turns of each plan were accepted. On tokens the gate accepted every turn that passed the self-check: 9 of 32 lossless ones, 13 at 20 Mbit/s and 19 at 3 Mbit/s. The others failed it for their buffer change or harm, and a contributor would halve them, which this benchmark does not do. Streaming thus caused no additional refusals, and calibration keeps its single segment.
 

@@ -3,7 +3,7 @@
 ## Problem
 
 The leader managed 330 registrations a second, and later 490 to 730 writes, or 305 under overload. The target is 1,500 on five
-replicas in three sites, without a collapse at 4,500, while the chain keeps its rate. [docs/scale.md](../docs/scale.md#writes) has the last runs.
+replicas in three sites, without a collapse at 4,500, while the chain keeps its rate. [docs/scale.md](../docs/performance.md#crowds) has the last runs.
 
 ## An entry's size
 

@@ -1,1 +1,1 @@
-"""Compares an offline chain that has cheaters with pooled training (docs/real-data.md)."""
+"""Compares an offline chain that has cheaters with pooled training (docs/performance.md)."""

@@ -1,1 +1,1 @@
-"""An independent check of the promises, from outside (docs/fault-tests.md)."""
+"""An independent check of the promises, from outside (docs/simulation.md)."""

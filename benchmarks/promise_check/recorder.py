@@ -30,7 +30,7 @@ def decode_token(token: str) -> Json:
 
 
 def compute_weights_hash(content: bytes) -> str:
-    """Hash a safetensors file as docs/weights.md specifies."""
+    """Hash a safetensors file as docs/formats.md specifies."""
     data_start = 8 + int.from_bytes(content[:8], "little")
     header = json.loads(content[8:data_start])
     manifest = header["__metadata__"]["mirelay.manifest"]

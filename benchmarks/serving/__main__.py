@@ -1,4 +1,4 @@
-"""Measures the chain's rate and the public port's throughput under crowds. See docs/scale.md.
+"""Measures the chain's rate and the public port's throughput under crowds. See docs/performance.md.
 
 Phases: idle:SECONDS, downloads:SECONDS:COUNT, joins:SECONDS:COUNT, rates:SECONDS:READS:WRITES and
 surge:SECONDS:ONLINE:DOWNLOADS.

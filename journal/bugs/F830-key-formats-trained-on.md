@@ -6,7 +6,7 @@
 
 **Cause.** [F24](F24-key-backup-trained.md) matched only Mirelay's formats and seven armor labels. UTF-16 and the position in the file were no cause.
 
-**Fix.** `tasks/text/secrets.py` has the [documented formats](../../docs/text.md#recognized-secrets). `check` now skips all 23. Ids depend only on a sequence's bytes, so they are unchanged.
+**Fix.** `tasks/text/secrets.py` has the [documented formats](../../docs/privacy.md#what-is-skipped). `check` now skips all 23. Ids depend only on a sequence's bytes, so they are unchanged.
 Validators get a pack, which is not filtered again. If a validator or the operator reads a directory and its hash differs from the committed one, the earlier selections are tried.
 
 **Cost.** The scan makes more passes over each file. A key without any header or label looks like a hash, and is still trained on.

@@ -6,7 +6,7 @@
 
 **Cause.** The validator read the archived ancestors serially through the replicas. Each read succeeded, and nothing limited their sum.
 
-**Fix.** All readers of a validator share a [time budget](../../docs/storage.md#archive) for archived versions. The read that exhausts it is
+**Fix.** All readers of a validator share a [time budget](../../docs/deployment.md#archive) for archived versions. The read that exhausts it is
 cancelled with a warning, and its version counts as lost. In the reproduction, the chain resumed after 65 s.
 
 **Rejected.** A fixed total timeout would drop the ancestors of a large model although its archive is healthy.

@@ -1,4 +1,4 @@
-"""Chromium with a phone's screen, real replicas, and nginx as docs/dashboard.md configures it."""
+"""Chromium with a phone's screen, real replicas, and nginx as docs/deployment.md configures it."""
 
 import asyncio
 import os
@@ -14,7 +14,7 @@ from tests.dashboard.pages import VIEWPORT
 from tests.support.networks import connect_network, run_replicas
 from tests.support.waiting import TIMEOUT_S, wait_until
 
-DOCUMENT_PATH = Path(__file__).parents[2] / "docs" / "dashboard.md"
+DOCUMENT_PATH = Path(__file__).parents[2] / "docs" / "deployment.md"
 NGINX_CONFIG = """
 daemon off;
 master_process off;

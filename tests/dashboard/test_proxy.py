@@ -1,4 +1,4 @@
-"""The dashboard under a path prefix, behind the nginx configuration of docs/dashboard.md."""
+"""The dashboard under a path prefix, behind the nginx configuration of docs/deployment.md."""
 
 import pytest
 from playwright.async_api import expect

@@ -22,7 +22,7 @@ from tests.weights.models import (
 
 MATRIX_MANIFEST = create_manifest((40, 50))
 
-# Written by hand from docs/weights.md, without the encoder.
+# Written by hand from docs/formats.md, without the encoder.
 GOLDEN_SEGMENT = bytes.fromhex(
     "4d534547 02000000"  # Magic and format version.
     "0faf4b9a7fcad545589820019bd07d1d0b2560e2a97410967fd7a35aea030398"

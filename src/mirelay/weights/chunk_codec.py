@@ -1,4 +1,4 @@
-"""The byte format and the bit-exact arithmetic of one chunk of parameters (docs/weights.md).
+"""The byte format and the bit-exact arithmetic of one chunk of parameters (docs/formats.md).
 
 A code has at most 16 significant bits and a scale has 8, so their float32 product is exact and
 the addition to the weight is the only rounding. Fused multiply-add cannot change the result.

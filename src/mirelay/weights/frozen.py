@@ -1,4 +1,4 @@
-"""Stores frozen tensors in blobs, and maps them from there (docs/weights.md#frozen-blobs)."""
+"""Stores frozen tensors in blobs, and maps them from there (docs/formats.md#frozen-blobs)."""
 
 import mmap
 from collections import defaultdict

@@ -1,4 +1,4 @@
-"""The `faults` table of a scenario. docs/fault-tests.md describes each kind, target and trigger."""
+"""The `faults` table of a scenario (docs/simulation.md)."""
 
 import itertools
 import re

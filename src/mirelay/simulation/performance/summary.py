@@ -56,7 +56,7 @@ class SurgeSummary(msgspec.Struct, frozen=True):
 
 
 class PerformanceSummary(msgspec.Struct, frozen=True, kw_only=True):
-    """docs/performance.md defines each field."""
+    """journal/reference-details.md defines each field."""
 
     handoffs: HandoffSummary
     honest_step_count: int
