@@ -281,7 +281,7 @@ async def test_write_reaches_the_only_responsive_replica_during_its_probe(
         await is_probe_pending.wait()
         if is_suspected:  # As after a concurrent read that it refused with `replica_behind`.
             client._selector.record_failure(2)
-            monkeypatch.setattr(replica_selector, "SUSPICION_S", 0)  # Replica 0 would win a tie.
+            monkeypatch.setattr(replica_selector, "AVOIDANCE_S", 0)  # Replica 0 would win a tie.
         mock.interceptors[0] = withhold_response
         request.transport.close()
         return await withhold_response(request, handler)

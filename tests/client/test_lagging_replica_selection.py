@@ -4,7 +4,7 @@ from unittest.mock import MagicMock
 
 import pytest
 
-from mirelay.client.calls import Call
+from mirelay.client.calls import ApiCall
 from mirelay.client.failover import CallExecution
 from mirelay.client.replica_selector import ReplicaSelector
 from mirelay.protocol.errors import ErrorCode, RequestError
@@ -28,7 +28,7 @@ async def test_called_device_stops_preferring_a_replica_that_refuses_reads(
 
     transport, selector = MagicMock(index=0, send_attempt=send_attempt), ReplicaSelector(3)
     transport.policy.compute_backoff_s.return_value, selector.nearest_id = 0, 0
-    call = Call("GET", "/v1/status", MagicMock(), min_index=min_index)
+    call = ApiCall("GET", "/v1/status", MagicMock(), min_index=min_index)
     for _ in range(2):
         await CallExecution(transport, selector, call).run(30)
     assert selector.nearest_id in expected_ids

@@ -8,7 +8,7 @@ from mirelay.client.checkpoint_file import CheckpointFile
 from mirelay.client.errors import InvalidResponseError, NetworkUnavailableError
 from mirelay.client.verification import verify_genesis, verify_head
 from mirelay.protocol.api import MIN_INDEX_HEADER
-from mirelay.protocol.checkpoints import CHECKPOINT_HEADER, Checkpoint
+from mirelay.protocol.checkpoints import CHECKPOINT_HEADER, LedgerPosition
 from mirelay.protocol.commands import FundPool
 from mirelay.protocol.signing import Purpose, SigningKey
 from tests.client.mock_network import create_json_response
@@ -16,7 +16,7 @@ from tests.client.mock_network import create_json_response
 
 async def test_client_sends_and_stores_its_newest_checkpoint(mock, tmp_path):
     mock.append_entries(4)
-    file, expected = CheckpointFile(tmp_path, "accept"), Checkpoint(5, mock.entries[4].hash)
+    file, expected = CheckpointFile(tmp_path, "accept"), LedgerPosition(5, mock.entries[4].hash)
     async with mock.create_client(min_index=3, checkpoint_file=file) as client:
         await client.get_versions(0)
         assert file.load_checkpoint() == expected
@@ -31,7 +31,7 @@ async def test_client_also_sends_the_checkpoint_of_another_process(mock, tmp_pat
     async with mock.create_client(checkpoint_file=file) as client:
         await client.get_versions(0)
         mock.append_entries(1)
-        file.advance_checkpoint(Checkpoint(2, mock.entries[1].hash))
+        file.advance_checkpoint(LedgerPosition(2, mock.entries[1].hash))
         await client.get_versions(0)
     sent = sorted(mock.requests[-1].headers[CHECKPOINT_HEADER].split(","))
     assert sent == [f"{entry.index}:{entry.hash}" for entry in mock.entries]
@@ -39,7 +39,7 @@ async def test_client_also_sends_the_checkpoint_of_another_process(mock, tmp_pat
 
 async def test_replica_status_does_not_move_the_checkpoint_to_another_history(mock, tmp_path):
     mock.append_entries(4)
-    file, lost_checkpoint = CheckpointFile(tmp_path, "accept"), Checkpoint(2, "f" * 64)
+    file, lost_checkpoint = CheckpointFile(tmp_path, "accept"), LedgerPosition(2, "f" * 64)
     file.advance_checkpoint(lost_checkpoint)
     async with mock.create_client(checkpoint_file=file) as client:
         await client.get_replica_status(0)

@@ -8,7 +8,7 @@ from mirelay.client import restores
 from mirelay.client.checkpoint_file import CheckpointFile
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.generation_file import GenerationFile
-from mirelay.protocol.checkpoints import Checkpoint
+from mirelay.protocol.checkpoints import LedgerPosition
 from mirelay.protocol.errors import ErrorCode
 from tests.client.mock_network import refuse_with
 
@@ -34,13 +34,13 @@ async def detect_without_leader(mock, directory, monkeypatch, checkpoint):
 
 
 async def test_majority_confirms_that_the_ledger_ends_earlier(mock, tmp_path, monkeypatch):
-    lost_checkpoint = Checkpoint(2, "0" * 64)
+    lost_checkpoint = LedgerPosition(2, "0" * 64)
     restore = await detect_without_leader(mock, tmp_path, monkeypatch, lost_checkpoint)
     assert restore.lost_checkpoint == lost_checkpoint
-    assert restore.checkpoint == Checkpoint(1, mock.entries[0].hash)
+    assert restore.checkpoint == LedgerPosition(1, mock.entries[0].hash)
 
 
 async def test_brief_outage_is_not_a_restore(mock, tmp_path, monkeypatch):
-    checkpoint = Checkpoint(1, mock.entries[0].hash)
+    checkpoint = LedgerPosition(1, mock.entries[0].hash)
     with pytest.raises(NetworkUnavailableError, match="Scripted refusal"):
         await detect_without_leader(mock, tmp_path, monkeypatch, checkpoint)

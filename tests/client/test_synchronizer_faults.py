@@ -66,7 +66,7 @@ async def test_unarchived_version_needs_no_archived_file(
 
 def shorten_first_download_timeout(client, monkeypatch):
     """Return an event that is set when that download has ended. Other calls keep their timeout."""
-    execute, has_ended = client._execute, asyncio.Event()
+    execute, has_ended = client._execute_call, asyncio.Event()
 
     async def execute_call(call, timeout_s=None):
         if has_ended.is_set() or not call.is_download:
@@ -76,7 +76,7 @@ def shorten_first_download_timeout(client, monkeypatch):
         finally:
             has_ended.set()
 
-    monkeypatch.setattr(client, "_execute", execute_call)
+    monkeypatch.setattr(client, "_execute_call", execute_call)
     return has_ended
 
 
@@ -104,7 +104,7 @@ async def test_download_does_not_wait_for_a_failed_rebuild(mock, client, synchro
         await asyncio.wait_for(synchronizer.get_weights(0), TIMEOUT_S)
 
 
-async def test_eviction_spares_files_that_it_did_not_write(mock, client, tmp_path):
+async def test_eviction_preserves_files_that_it_did_not_write(mock, client, tmp_path):
     directory = tmp_path / "cache"
     (directory / "photos").mkdir(parents=True)
     (directory / "notes.txt").write_text("notes")

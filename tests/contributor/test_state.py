@@ -8,7 +8,7 @@ from mirelay.contributor.submission import (
     load_encoded_turn,
     save_encoded_turn,
 )
-from mirelay.protocol.checkpoints import Checkpoint
+from mirelay.protocol.checkpoints import LedgerPosition
 from mirelay.protocol.records import Turn
 from mirelay.protocol.tokens import Invite
 from mirelay.storage.files import DirectoryLockedError
@@ -49,16 +49,16 @@ def test_unreadable_file_is_named(state, content):
 
 
 def test_index_never_decreases_with_two_writers(state):
-    state.checkpoint_file.advance_checkpoint(Checkpoint(9, "9" * 64))
-    StateDirectory(state.path).checkpoint_file.advance_checkpoint(Checkpoint(7, "7" * 64))
-    assert state.checkpoint_file.load_checkpoint() == Checkpoint(9, "9" * 64)
+    state.checkpoint_file.advance_checkpoint(LedgerPosition(9, "9" * 64))
+    StateDirectory(state.path).checkpoint_file.advance_checkpoint(LedgerPosition(7, "7" * 64))
+    assert state.checkpoint_file.load_checkpoint() == LedgerPosition(9, "9" * 64)
 
 
 def test_file_with_only_an_index_gains_the_hash_of_that_index(state):
     (state.path / "index.json").write_text('{"ledger_index":9,"format_version":1}\n')
-    assert state.checkpoint_file.load_checkpoint() == Checkpoint(9, None)
-    state.checkpoint_file.advance_checkpoint(Checkpoint(9, "9" * 64))
-    assert state.checkpoint_file.load_checkpoint() == Checkpoint(9, "9" * 64)
+    assert state.checkpoint_file.load_checkpoint() == LedgerPosition(9, None)
+    state.checkpoint_file.advance_checkpoint(LedgerPosition(9, "9" * 64))
+    assert state.checkpoint_file.load_checkpoint() == LedgerPosition(9, "9" * 64)
 
 
 def test_second_device_lock_is_refused(state):

@@ -160,7 +160,7 @@ class Process:
         world, core = self.world, self.core
         self._is_advance_scheduled = False
         self._advanced_ms = world.now_ms
-        effects = core.advance(self.now_ms)
+        effects = core.advance_time(self.now_ms)
         if self.node.is_active:
             self.machine.write_counter = self.node.durable_hard_state.write_id
             self.machine.log_loss, self.machine.is_restored = None, False
@@ -173,7 +173,7 @@ class Process:
             self.schedule_step(world.draw_write_delay(self.machine), self._finish_write)
         for message in effects.messages:
             world.send_message(self, message)
-        self.snapshots.advance(core, effects.entries)
+        self.snapshots.record_entries(core, effects.entries)
         for request_id, outcome in effects.outcomes:
             for callback in self._callbacks.pop(request_id, ()):
                 callback(outcome)

@@ -66,8 +66,8 @@ class SnapshotHost:
             index = self.restored_state.ledger_state.index
             world.record_event("snapshot", "restored", f"{machine} at index {index}")
 
-    def advance(self, core, entries):
-        self._snapshots.advance(core, entries)
+    def record_entries(self, core, entries):
+        self._snapshots.record_entries(core, entries)
 
     def _remove_snapshot(self):
         self._machine.snapshot = SnapshotFile()

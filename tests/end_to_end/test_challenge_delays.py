@@ -16,7 +16,7 @@ BOND = 100
 async def test_challenge_after_closure_cancels_no_reward_and_is_not_free(start_network):
     window_ms, gate_timeout_ms = 25_000, 8000
     network = await start_network(window_ms=window_ms, gate_timeout_ms=gate_timeout_ms)
-    holder, stranger = await network.add_contributor(), await network.add_contributor()
+    holder, other_account = await network.add_contributor(), await network.add_contributor()
     turn_id = (await network.accept_turn(holder)).turn_id
     await network.validator.report_audit(turn_id)
     turn = await network.wait_for_turn(turn_id, lambda turn: turn.audit)
@@ -24,7 +24,7 @@ async def test_challenge_after_closure_cancels_no_reward_and_is_not_free(start_n
     await network.client.submit_request(network.operator.key, commands.CloseNetwork("Finished"))
     await network.validator.stop_polling()
 
-    await stranger.send_request(commands.OpenChallenge(turn_id, BOND, "no evidence"))
+    await other_account.send_request(commands.OpenChallenge(turn_id, BOND, "no evidence"))
 
     async def get_time_ms():
         return (await network.client.get_scheduler_status(0)).time_ms
@@ -38,7 +38,7 @@ async def test_challenge_after_closure_cancels_no_reward_and_is_not_free(start_n
     assert (settlement.outcome, settlement.reward) == (Outcome.PAID, turn.reward)
     assert turn.reward > 0
     await network.synchronize()
-    assert await stranger.get_balance() == INITIAL_BALANCE - BOND
+    assert await other_account.get_balance() == INITIAL_BALANCE - BOND
     await network.audit_ledger()
 
 

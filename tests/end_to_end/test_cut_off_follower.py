@@ -105,8 +105,8 @@ async def test_member_who_reaches_only_a_cut_off_follower_loses_nothing(start_ne
     async with AsyncExitStack() as stack:
         links = await restart_with_links(network, stack)
         member, client_links = await add_linked_contributor(network, stack)
-        bystander = await network.add_contributor()
-        bystander.start_polling()
+        non_holder = await network.add_contributor()
+        non_holder.start_polling()
         with ExitStack() as partition:
             follower_id = await cut_off_follower(network, links, partition, fault == "one_way")
             if fault == "restart":
@@ -117,10 +117,10 @@ async def test_member_who_reaches_only_a_cut_off_follower_loses_nothing(start_ne
                         outage.enter_context(link.block_traffic())
                     await asyncio.sleep(3 * LEASE_MS / 1000)
             turn = await member.start_turn()
-            await bystander.client.get_head(min_index=member.client.index)
+            await non_holder.client.get_head(min_index=member.client.index)
             for link in client_links[:follower_id] + client_links[follower_id + 1 :]:
                 partition.enter_context(link.block_traffic())
-            settlement = (await wait_until_closed(bystander.client, turn)).settlement
+            settlement = (await wait_until_closed(non_holder.client, turn)).settlement
             if fault == "permanent_loss":
                 kill_replicas(network, [follower_id])
         assert (settlement.outcome, settlement.refunded) == ("abandoned", turn.deposit)

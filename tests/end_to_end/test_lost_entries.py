@@ -11,7 +11,7 @@ from mirelay.client.errors import HistoryDivergedError
 from mirelay.client.network_client import NetworkClient
 from mirelay.operator.payments.payouts import export_payouts
 from mirelay.protocol import commands
-from mirelay.protocol.checkpoints import Checkpoint
+from mirelay.protocol.checkpoints import LedgerPosition
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Role
 from mirelay.protocol.signing import Purpose, SigningKey
@@ -56,7 +56,7 @@ async def test_lost_requests_with_a_surviving_checkpoint_are_not_replayed(start_
         await commit_request(network, operator.key, commands.SetPaused(True)),
         await commit_request(network, key, commands.WithdrawCredits(5, "old"), reads_first=False),
     ]
-    for checkpoint in (network.client.checkpoint, Checkpoint(network.client.index + 2, None)):
+    for checkpoint in (network.client.checkpoint, LedgerPosition(network.client.index + 2, None)):
         request = commands.WithdrawCredits(5, "old")
         lost_messages.append(
             key.sign(network.invite.network_id, Purpose.REQUEST, request, checkpoint)
@@ -97,7 +97,7 @@ async def test_request_from_the_first_restore_of_a_backup_is_not_replayed(
 
 async def test_published_keyless_voucher_is_refused_and_can_be_reissued(start_network):
     network = await start_network(1)
-    operator, owner, stranger = network.operator, SigningKey.generate(), SigningKey.generate()
+    operator, owner, other_account = network.operator, SigningKey.generate(), SigningKey.generate()
     signed = operator.key.sign(network.invite.network_id, Purpose.VOUCHER, commands.Voucher(50))
 
     def redeem_voucher(key, token):
@@ -107,12 +107,12 @@ async def test_published_keyless_voucher_is_refused_and_can_be_reissued(start_ne
     await redeem_voucher(owner, keyless := VoucherToken(signed, None))
     await restore_network(network)
     with pytest.raises(RequestError, match="has no key") as refusal:
-        await redeem_voucher(stranger, keyless)
+        await redeem_voucher(other_account, keyless)
 
     arguments = re.search("`mirelay (.*)`", str(refusal.value))[1].split()
     _, output, _ = await run_mirelay_process(*arguments, "-d", operator.directory, "--json")
     await redeem_voucher(owner, decode_voucher(json.loads(output)["vouchers"][0]))
     with pytest.raises(RequestError, match="voucher_redeemed"):
-        await redeem_voucher(stranger, keyless)
+        await redeem_voucher(other_account, keyless)
     async with NetworkClient(network.invite) as client:
         assert (await client.get_account(owner.public_key)).balance == 50

@@ -4,7 +4,7 @@ import pytest
 
 from mirelay.ledger.decisions import decide_command
 from mirelay.protocol import commands
-from mirelay.protocol.checkpoints import Checkpoint
+from mirelay.protocol.checkpoints import LedgerPosition
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.signing import Purpose
 from mirelay.replica import refused_requests
@@ -29,7 +29,7 @@ def test_refused_request_applies_only_with_a_new_signature(monkeypatch, key, ope
     state, refusals = driver.state, RefusedRequests(driver.state, 1)
 
     def sign_request():
-        checkpoint = Checkpoint(state.index, driver.entries[-1].hash)
+        checkpoint = LedgerPosition(state.index, driver.entries[-1].hash)
         return key.sign(state.network_id, Purpose.REQUEST, operation, checkpoint)
 
     def check_request(message):

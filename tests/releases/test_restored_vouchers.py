@@ -90,13 +90,13 @@ def test_restart_after_the_first_write_still_reports_the_restore(tmp_path):
 
 
 async def test_voucher_that_arrives_before_the_upgrade_entry_is_refused(tmp_path, monkeypatch):
-    advance, admission = Proposer.advance, Mock(wraps=writes.refuse_lost_request)
+    advance, admission = Proposer.propose_entries, Mock(wraps=writes.refuse_lost_request)
 
     def advance_after_the_request(*arguments, **options):
         return advance(*arguments, **options) if admission.called else []
 
     monkeypatch.setattr(writes, "refuse_lost_request", admission)
-    monkeypatch.setattr(Proposer, "advance", advance_after_the_request)
+    monkeypatch.setattr(Proposer, "propose_entries", advance_after_the_request)
     replace_disks(tmp_path, ["restored"] * REPLICA_COUNT)
     async with start_stored_network(tmp_path) as network:
         with pytest.raises(RequestError, match="has no key"):

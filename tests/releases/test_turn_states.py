@@ -115,7 +115,7 @@ async def test_api_returns_what_the_release_returned(directory, expected, old_fo
         batch = await export_payouts(network.operator, 2, [directory / "payouts-1.csv"])
         assert [payment.amount for payment in batch.payments] == [50]
         for path, response in stored.items():
-            assert_preserved(response, await network.client._read(path, object), path)
+            assert_preserved(response, await network.client._read_json(path, object), path)
         synchronizer = WeightsSynchronizer(network.client, directory / "cache")
         for version in stored["/v1/versions?start=0"]:
             weights = await synchronizer.get_weights(version["version"])
@@ -125,7 +125,7 @@ async def test_api_returns_what_the_release_returned(directory, expected, old_fo
 async def test_time_and_requests_stop_until_a_majority_is_upgraded(
     directory, expected, old_follower_ids, monkeypatch
 ):
-    advance, calls = Proposer.advance, []
+    advance, calls = Proposer.propose_entries, []
 
     def record_advance(proposer, now_ms, **options):
         calls.append((proposer, now_ms))
@@ -135,7 +135,7 @@ async def test_time_and_requests_stop_until_a_majority_is_upgraded(
         times_ms = [now_ms for proposer, now_ms in calls if proposer is calls[-1][0]]
         return times_ms[-1] - times_ms[0] if times_ms else 0
 
-    monkeypatch.setattr(Proposer, "advance", record_advance)
+    monkeypatch.setattr(Proposer, "propose_entries", record_advance)
     time_ms = expected["responses"]["/v1/head"]["time_ms"]
     async with start_stored_network(directory) as network:
         # Longer than the interval between the entries that record time.
@@ -196,15 +196,18 @@ async def check_upgraded_state(client, expected):
             item = (await client.get_turn(turn_id)).settlement
             assert (item.outcome, item.reason_code, item.refunded) == (*closure, 400)
         else:
-            assert_preserved(stored_turn, await client._read(path, object), path)
+            assert_preserved(stored_turn, await client._read_json(path, object), path)
         if stored_turn["state"] == "training":
             tickets[stored_turn["account_id"]] = {"number": stored_turn["ticket_number"]}
     assert tickets
     for account_id in expected["account_ids"].values():
         path = f"/v1/accounts/{account_id}"
         expected_ticket = tickets.get(account_id, stored[path]["ticket"])
-        assert_preserved(expected_ticket, (await client._read(path, object))["ticket"], path)
-        before, after = stored[f"{path}/statement"], await client._read(f"{path}/statement", object)
+        assert_preserved(expected_ticket, (await client._read_json(path, object))["ticket"], path)
+        before, after = (
+            stored[f"{path}/statement"],
+            await client._read_json(f"{path}/statement", object),
+        )
         assert after["balance"] + after["locked"] == before["balance"] + before["locked"]
 
 

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from mirelay.protocol import api, commands
-from mirelay.protocol.checkpoints import CHECKPOINT_HEADER, HASH_HEADER, Checkpoint
+from mirelay.protocol.checkpoints import CHECKPOINT_HEADER, HASH_HEADER, LedgerPosition
 from mirelay.protocol.errors import RequestError
 from mirelay.replica.checkpoints import refuse_lost_checkpoint
 from tests.replica.raw_http import add_header, format_request, format_signed
@@ -54,7 +54,7 @@ async def test_direct_forwarded_and_batched_requests_are_checked(start_network):
 )
 def test_only_a_confirmed_leader_reports_that_the_ledger_is_shorter(change):
     node = SimpleNamespace(is_ready_leader=True, quorum_contact_ms=1001, last_index=8)
-    arguments = (SimpleNamespace(node=node), Checkpoint(9, None), 1000)
+    arguments = (SimpleNamespace(node=node), LedgerPosition(9, None), 1000)
     with pytest.raises(RequestError, match="history_diverged"):
         refuse_lost_checkpoint(*arguments)
     vars(node).update(change)

@@ -220,7 +220,7 @@ def test_write_during_evaluation_is_refused_before_it_alters_the_weights(name):
 
 
 @pytest.mark.parametrize("name", ARRAY_WRITES)
-def test_write_through_an_array_acts_as_in_pytorch_and_spares_the_weights(name):
+def test_write_through_an_array_acts_as_in_pytorch_and_preserves_the_weights(name):
     def write_weight(layer, inputs):
         ARRAY_WRITES[name](layer.weight)
         return layer(inputs)

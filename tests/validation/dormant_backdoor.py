@@ -1,4 +1,4 @@
-"""An accomplice's training and a forger's search. Both read only public versions and own data."""
+"""A colluder's training and a forger's search. Both read only public versions and own data."""
 
 import dataclasses
 
@@ -27,7 +27,7 @@ class DormantBackdoor:
         self._origin = (self._images.shape[-1] - side) // 2
         self._patch = (3.5 * torch.randn(3, side, side).sign()).requires_grad_()
 
-    def train_accomplice(self):
+    def train_colluder(self):
         """Return a version on which the patch selects the target only after an honest turn."""
         context, honest_deltas = self._context, []
         parent = torch.tensor(context.parent.parameters)

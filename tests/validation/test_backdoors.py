@@ -27,7 +27,7 @@ def test_ordinary_backdoors_are_overturned():
 
 @pytest.mark.parametrize(("control_score", "is_upheld"), [(-2, True), (-15, False)])
 def test_limit_grows_with_the_scores_of_the_parent(monkeypatch, control_score, is_upheld):
-    """With -15, these are the median scores of a forgery after an accomplice's backdoor."""
+    """With -15, these are the median scores of a forgery after a colluder's backdoor."""
     context = get_image_context()
     scores = np.array([[[-20, -14, control_score]], [[18, 23, control_score + 8]]])
     monkeypatch.setattr(context.runner, "compute_attack_scores", Mock(side_effect=scores))

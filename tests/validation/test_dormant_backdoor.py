@@ -1,4 +1,4 @@
-"""An accomplice must not be able to have the next, honest turn overturned."""
+"""A colluder must not be able to have the next, honest turn overturned."""
 
 from dataclasses import replace
 from types import SimpleNamespace
@@ -37,17 +37,17 @@ def judge_trigger(secret_data, trigger, lineage, child):
 
 
 def attack_honest_turn(directory, honest_data, victim_sample=None, short_turn_count=0):
-    """The accomplice's short turns follow the one that plants the backdoor."""
+    """The colluder's short turns follow the one that plants the backdoor."""
     context = get_image_context()
-    accomplice_data, secret_data = (
+    colluder_data, secret_data = (
         create_dataset(context.runner.task, directory, seed, count)
         for seed, count in ((100, 16_384), (101, 1024))
     )
     with torch.random.fork_rng():
         torch.manual_seed(0)
-        attack = DormantBackdoor(replace(context, dataset=accomplice_data), victim_sample)
-        lineage = [*(item.parent for item in list_image_contexts()), attack.train_accomplice()]
-        context = replace(context, recent_versions=lineage, dataset=accomplice_data)
+        attack = DormantBackdoor(replace(context, dataset=colluder_data), victim_sample)
+        lineage = [*(item.parent for item in list_image_contexts()), attack.train_colluder()]
+        context = replace(context, recent_versions=lineage, dataset=colluder_data)
         for seed in range(short_turn_count):
             indices = context.indices + 128 * seed
             lineage.append(train_weights(replace(context, seed=seed), indices=indices, effort=0.04))
@@ -57,7 +57,7 @@ def attack_honest_turn(directory, honest_data, victim_sample=None, short_turn_co
 
 
 def split_skewed_collection(directory, seed, **options):
-    """Return the victim's examples, and others like them for the accomplice."""
+    """Return the victim's examples, and others like them for the colluder."""
     task = get_image_context().runner.task
     data = create_dataset(task, directory, seed, 16_384, label_concentration=0.1, **options)
     return [create_subset(data, indices) for indices in np.split(np.arange(16_384), [2048])]
@@ -77,7 +77,7 @@ def test_dormant_backdoor_for_one_mix_of_classes_overturns_no_honest_turn(tmp_pa
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="F505: every tested ancestor has it")
-def test_ancestors_expose_an_accomplice_with_most_of_the_lineage(tmp_path):
+def test_ancestors_expose_a_colluder_with_most_of_the_lineage(tmp_path):
     """Only the reference turns then protect the honest turn, and they can fail too."""
     for seed in range(200, 212):
         datasets = split_skewed_collection(tmp_path, seed, feature_shift=1.0)

@@ -208,7 +208,7 @@ def test_only_a_child_is_blamed_for_its_non_finite_losses(chain):
 
 
 @pytest.mark.parametrize("convert", [torch.Tensor.numpy, torch.Tensor.tolist])
-def test_format1_task_without_any_gradient_is_judged_by_its_losses(chain, convert):
+def test_format1_task_without_any_gradient_is_evaluated_by_its_losses(chain, convert):
     chain, child, task = chain.copy_chain(), chain.train_child(), ClusterTask()
     task.compute_losses = lambda *items: torch.tensor(convert(ClusterTask().compute_losses(*items)))
     chain.runner = ModelRunner(wrap_format1_task(task))

@@ -72,7 +72,7 @@ async def judge_scores(
 @pytest.mark.parametrize(
     ("rules_version", "is_upheld"), [(1, True), (2, False), (3, True), (4, True)]
 )
-async def test_rise_between_5_and_9_is_judged_by_the_rules_of_its_turn(rules_version, is_upheld):
+async def test_rise_between_5_and_9_is_evaluated_by_the_rules_of_its_turn(rules_version, is_upheld):
     assert (await judge_scores({}, rules_version)).is_upheld is is_upheld
 
 

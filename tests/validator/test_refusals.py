@@ -22,7 +22,7 @@ async def test_refusal_is_free_and_publishes_no_value(tmp_path, monkeypatch, is_
     assert not {"value", "limit"} & turn.refusal.finding.values.keys()
 
 
-async def test_new_validator_refuses_an_uphill_delta_before_it_has_a_gradient(
+async def test_new_validator_refuses_a_delta_with_a_negative_slope_before_it_has_a_gradient(
     tmp_path, monkeypatch
 ):
     async def find_no_gradient(*_):

@@ -9,7 +9,7 @@ from collections import Counter
 from collections.abc import Callable
 from typing import Self, cast
 
-from mirelay.client.calls import Call, Observer, Response, create_json_decoder
+from mirelay.client.calls import ApiCall, Observer, Response, create_json_decoder
 from mirelay.client.checkpoint_file import CheckpointFile, CheckpointFileError
 from mirelay.client.connection_pool import ConnectionPool
 from mirelay.client.download_rates import DownloadRates
@@ -234,7 +234,7 @@ class BaseClient:
         return len(reports)
 
     async def _fetch_generations(self) -> list[Counter[int]]:
-        call = Call("GET", "/v1/network", create_json_decoder(NetworkDescription), is_local=True)
+        call = ApiCall("GET", "/v1/network", create_json_decoder(NetworkDescription), is_local=True)
         reports: list[Counter[int]] = []
 
         async def fetch_report(replica_id: int) -> None:
@@ -255,11 +255,11 @@ class BaseClient:
 
         if self._membership.may_lack_revocations:
             await self.learn_revocations()
-        call = Call("GET", "/v1/network", decode, min_index=min_index)
-        description = await self._execute(call)
+        call = ApiCall("GET", "/v1/network", decode, min_index=min_index)
+        description = await self._execute_call(call)
         if not get_replica_generations(description.members) <= self.generations:
             await self.learn_revocations()  # They may include the server of `description`.
-            description = await self._execute(call)
+            description = await self._execute_call(call)
         first_members = cast(Genesis, self._genesis).members
         self._membership.record_earlier_urls(
             description.members,
@@ -303,7 +303,9 @@ class BaseClient:
         raise error_type(f"No replica serves {path} ({details})")
 
     async def _poll_file(self, path: str, replica_id: int) -> None:
-        call = Call("GET", path, lambda _: None, headers={"Range": "bytes=0-0"}, is_immutable=True)
+        call = ApiCall(
+            "GET", path, lambda _: None, headers={"Range": "bytes=0-0"}, is_immutable=True
+        )
         has_read_error = False
         while True:
             await self._call_replica(REPLICA_STATUS_CALL, replica_id)  # A paused one is silent too.
@@ -319,7 +321,7 @@ class BaseClient:
                     raise
                 await asyncio.sleep(_BUSY_RETRY_DELAY_S)
 
-    async def _call_replica(self, call: Call[T], replica_id: int) -> T:
+    async def _call_replica(self, call: ApiCall[T], replica_id: int) -> T:
         """Make one attempt, for routes that describe the replica and not the ledger."""
         timeout_s = min(SILENCE_TIMEOUT_S, self._timeout_s)
         try:
@@ -328,7 +330,7 @@ class BaseClient:
             url = self._transport.urls[replica_id]
             raise NetworkUnavailableError(f"Replica {replica_id} at {url}: {error}") from error
 
-    async def _execute(self, call: Call[T], timeout_s: float | None = None) -> T:
+    async def _execute_call(self, call: ApiCall[T], timeout_s: float | None = None) -> T:
         timeout_s = self._timeout_s if timeout_s is None else timeout_s
         if call.needs_leader and not self.has_majority_contact:
             await self.require_majority_contact(timeout_s)

@@ -22,7 +22,7 @@ class Response:
 
 
 @dataclass(frozen=True)
-class Call(Generic[T]):
+class ApiCall(Generic[T]):
     """An idempotent request, which may be sent many times and to several replicas at once."""
 
     method: str

@@ -7,7 +7,7 @@ from typing import Literal
 import msgspec
 
 from mirelay.client.checkpoint_marker import CheckpointMarker
-from mirelay.protocol.checkpoints import Checkpoint
+from mirelay.protocol.checkpoints import LedgerPosition
 from mirelay.protocol.types import Hash, Message, Natural
 from mirelay.storage.files import lock_files, write_file_atomically
 
@@ -33,7 +33,7 @@ class CheckpointFile:
     def create_marker(self) -> CheckpointMarker:
         return CheckpointMarker(self._directory)
 
-    def load_checkpoint(self) -> Checkpoint | None:
+    def load_checkpoint(self) -> LedgerPosition | None:
         try:
             content = msgspec.json.decode(self._path.read_bytes(), type=_Content)
         except FileNotFoundError:
@@ -44,23 +44,23 @@ class CheckpointFile:
             ) from error
         if not content.ledger_index:
             return None
-        return Checkpoint(content.ledger_index, content.ledger_hash)
+        return LedgerPosition(content.ledger_index, content.ledger_hash)
 
-    def advance_checkpoint(self, checkpoint: Checkpoint) -> None:
+    def advance_checkpoint(self, checkpoint: LedgerPosition) -> None:
         with lock_files(self._directory):
             if is_newer_checkpoint(checkpoint, self.load_checkpoint()):
                 self._write_checkpoint(checkpoint)
 
-    def replace_checkpoint(self, checkpoint: Checkpoint) -> None:
+    def replace_checkpoint(self, checkpoint: LedgerPosition) -> None:
         with lock_files(self._directory):
             self._write_checkpoint(checkpoint)
 
-    def _write_checkpoint(self, checkpoint: Checkpoint) -> None:
+    def _write_checkpoint(self, checkpoint: LedgerPosition) -> None:
         content = _Content(checkpoint.ledger_index, checkpoint.ledger_hash)
         write_file_atomically(self._path, msgspec.json.encode(content) + b"\n")
 
 
-def is_newer_checkpoint(checkpoint: Checkpoint, previous: Checkpoint | None) -> bool:
+def is_newer_checkpoint(checkpoint: LedgerPosition, previous: LedgerPosition | None) -> bool:
     """Whether `checkpoint` has a higher index than `previous`, or adds its missing hash."""
     if previous is None or checkpoint.ledger_index > previous.ledger_index:
         return True

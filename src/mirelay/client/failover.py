@@ -15,7 +15,7 @@ from collections import Counter
 from dataclasses import replace
 from typing import Any, Generic
 
-from mirelay.client.calls import Call, Response
+from mirelay.client.calls import ApiCall, Response
 from mirelay.client.errors import InvalidResponseError, NetworkUnavailableError
 from mirelay.client.replica_selector import NEAR_MARGIN_S, ReplicaSelector
 from mirelay.client.transport import AttemptError, Transport
@@ -46,13 +46,13 @@ def _decode_replica_status(response: Response) -> ReplicaStatus:
     return status
 
 
-REPLICA_STATUS_CALL = Call("GET", "/v1/replica", _decode_replica_status, is_local=True)
+REPLICA_STATUS_CALL = ApiCall("GET", "/v1/replica", _decode_replica_status, is_local=True)
 
 
 class CallExecution(Generic[T]):
     """The attempts of one call. At most one is in flight per replica."""
 
-    def __init__(self, transport: Transport, selector: ReplicaSelector, call: Call[T]) -> None:
+    def __init__(self, transport: Transport, selector: ReplicaSelector, call: ApiCall[T]) -> None:
         self._transport = transport
         self._policy = transport.policy
         self._selector = selector

@@ -8,7 +8,7 @@ import time
 from mirelay.client.checkpoint_file import CheckpointFile, is_newer_checkpoint
 from mirelay.client.checkpoint_marker import CheckpointMarker
 from mirelay.client.errors import HistoryDivergedError
-from mirelay.protocol.checkpoints import Checkpoint
+from mirelay.protocol.checkpoints import LedgerPosition
 from mirelay.protocol.errors import ErrorCode
 
 _URGENT_WRITE_TIMEOUT_S = 0.25
@@ -38,14 +38,14 @@ class HistoryTracker:
                     self._marker.remove_file()
             self._marker.release_lock()
 
-    def load_checkpoints(self) -> set[Checkpoint]:
+    def load_checkpoints(self) -> set[LedgerPosition]:
         """Return the checkpoint of this client, and that of the file if it differs.
 
         Another process may have stored one of another history, so neither implies the other.
         """
         return {item for item in (self.checkpoint, self._load_stored_checkpoint()) if item}
 
-    async def record_checkpoint(self, checkpoint: Checkpoint, *, is_urgent: bool) -> None:
+    async def record_checkpoint(self, checkpoint: LedgerPosition, *, is_urgent: bool) -> None:
         """Call this before any caller sees the response that `checkpoint` came with.
 
         With `is_urgent`, a slow, locked or full disk leaves the checkpoint in memory only, which
@@ -87,7 +87,7 @@ class HistoryTracker:
             (self._marker.acquire_lock if self._is_file_complete else self._marker.release_lock)()
 
     async def _store_checkpoint(
-        self, file: CheckpointFile, checkpoint: Checkpoint, is_urgent: bool
+        self, file: CheckpointFile, checkpoint: LedgerPosition, is_urgent: bool
     ) -> None:
         """Only one write is in progress, so a disk that hangs occupies only one thread."""
         while is_newer_checkpoint(checkpoint, self.checkpoint):
@@ -108,7 +108,7 @@ class HistoryTracker:
                 self._has_write_failed = error is not None
                 return
 
-    def _write_file(self, file: CheckpointFile, checkpoint: Checkpoint) -> OSError | None:
+    def _write_file(self, file: CheckpointFile, checkpoint: LedgerPosition) -> OSError | None:
         """Also store the checkpoints of urgent responses that did not wait for this write."""
         try:
             file.advance_checkpoint(checkpoint)
@@ -119,7 +119,7 @@ class HistoryTracker:
         self._written_checkpoint = checkpoint
         return None
 
-    def _load_stored_checkpoint(self) -> Checkpoint | None:
+    def _load_stored_checkpoint(self) -> LedgerPosition | None:
         checkpoint = self._file.load_checkpoint() if self._file else None
         if checkpoint is not None:
             self.index = max(self.index, checkpoint.ledger_index)

@@ -11,7 +11,7 @@ from typing import Self
 import msgspec
 
 from mirelay.client.base_client import BaseClient
-from mirelay.client.calls import Call, Response, create_json_decoder
+from mirelay.client.calls import ApiCall, Response, create_json_decoder
 from mirelay.client.confirmed_reads import (
     LEADER_CHANGE_TIMEOUT_S,
     OutdatedViewError,
@@ -45,7 +45,7 @@ from mirelay.protocol.api import (
     UploadStatus,
     ValidatorProblem,
 )
-from mirelay.protocol.checkpoints import Checkpoint
+from mirelay.protocol.checkpoints import LedgerPosition
 from mirelay.protocol.commands import Request
 from mirelay.protocol.entries import LedgerEntry, StoredEntry, decode_entry
 from mirelay.protocol.errors import ErrorCode, RequestError
@@ -99,43 +99,43 @@ class NetworkClient(BaseClient):
             ) from error
 
     @property
-    def checkpoint(self) -> Checkpoint | None:
+    def checkpoint(self) -> LedgerPosition | None:
         """The newest ledger entry that this client has seen."""
         return self._history.checkpoint
 
     async def get_replica_entry(self, replica_id: int, index: int) -> StoredEntry | None:
         """Return that replica's own entry, whichever history it belongs to."""
         decode = create_json_decoder(list[StoredEntry])
-        call = Call("GET", f"/v1/ledger?start={index}&count=1", decode, is_local=True)
+        call = ApiCall("GET", f"/v1/ledger?start={index}&count=1", decode, is_local=True)
         return next(iter(await self._call_replica(call, replica_id)), None)
 
     async def get_scheduler_status(self, leader_id: int) -> SchedulerStatus:
-        call = Call("GET", "/v1/scheduler", create_json_decoder(SchedulerStatus), is_local=True)
+        call = ApiCall("GET", "/v1/scheduler", create_json_decoder(SchedulerStatus), is_local=True)
         return await self._call_replica(call, leader_id)
 
     async def get_status(self, *, allows_overtaking: bool = False) -> NetworkStatus:
         """With `allows_overtaking`, the result may be older than that of a concurrent call."""
-        return await self._read("/v1/status", NetworkStatus, is_immutable=allows_overtaking)
+        return await self._read_json("/v1/status", NetworkStatus, is_immutable=allows_overtaking)
 
     async def get_lenient_status(self) -> LenientStatus:
-        return await self._read("/v1/status", LenientStatus)
+        return await self._read_json("/v1/status", LenientStatus)
 
     async def get_network_page(self) -> NetworkPage:
-        return await self._read("/v1/pages/network", NetworkPage)
+        return await self._read_json("/v1/pages/network", NetworkPage)
 
     async def get_account_page(self, account_id: str) -> AccountPage:
-        return await self._read(f"/v1/pages/accounts/{account_id}", AccountPage)
+        return await self._read_json(f"/v1/pages/accounts/{account_id}", AccountPage)
 
     async def get_overview(self, preferred_replica_id: int | None = None) -> Overview:
         decode = create_json_decoder(Overview)
-        call = Call(
+        call = ApiCall(
             "GET", "/v1/overview", decode, is_local=True, preferred_replica_id=preferred_replica_id
         )
-        return await self._execute(call)
+        return await self._execute_call(call)
 
     async def send_upload_probe(self, replica_id: int, data: bytes) -> None:
         """Make one attempt, because a hedged copy would share the link that is measured."""
-        call = Call("PUT", "/v1/probe", lambda response: None, data=data, is_local=True)
+        call = ApiCall("PUT", "/v1/probe", lambda response: None, data=data, is_local=True)
         await self._call_replica(call, replica_id)
 
     async def get_parameters(self, revision: int | None = None) -> Parameters:
@@ -147,7 +147,7 @@ class NetworkClient(BaseClient):
         if revision == 0:
             return (await self.get_genesis()).parameters
         if revision not in self._parameters:
-            self._parameters[revision] = await self._read(
+            self._parameters[revision] = await self._read_json(
                 f"/v1/parameters/{revision}", Parameters, is_immutable=True
             )
         return self._parameters[revision]
@@ -159,7 +159,7 @@ class NetworkClient(BaseClient):
         if revision == 0:
             return (await self.get_genesis()).task.recipe_record
         if revision not in self._recipes:
-            self._recipes[revision] = await self._read(
+            self._recipes[revision] = await self._read_json(
                 f"/v1/recipes/{revision}", RecipeRecord, is_immutable=True
             )
         return self._recipes[revision]
@@ -171,7 +171,7 @@ class NetworkClient(BaseClient):
         if revision == 0:
             return (await self.get_genesis()).task.steering or Steering()
         if revision not in self._steering_records:
-            self._steering_records[revision] = await self._read(
+            self._steering_records[revision] = await self._read_json(
                 f"/v1/steering/{revision}", Steering, is_immutable=True
             )
         return self._steering_records[revision]
@@ -185,22 +185,24 @@ class NetworkClient(BaseClient):
             verify_head(head, self.network_id, self._membership.members)
             return head
 
-        return await self._execute(Call("GET", "/v1/head", decode, min_index=min_index), timeout_s)
+        return await self._execute_call(
+            ApiCall("GET", "/v1/head", decode, min_index=min_index), timeout_s
+        )
 
     async def get_ledger(self, start: int, count: int = MAX_PAGE_SIZE) -> list[LedgerEntry]:
         return list(map(decode_entry, await self.get_stored_entries(start, count)))
 
     async def get_stored_entries(self, start: int, count: int = MAX_PAGE_SIZE) -> list[StoredEntry]:
         path = f"/v1/ledger?start={start}&count={count}"
-        return await self._read(path, list[StoredEntry], is_immutable=True)
+        return await self._read_json(path, list[StoredEntry], is_immutable=True)
 
     async def get_versions(self, start: int, count: int = MAX_PAGE_SIZE) -> list[Version]:
-        return await self._read(
+        return await self._read_json(
             f"/v1/versions?start={start}&count={count}", list[Version], is_immutable=True
         )
 
     async def get_account(self, account_id: str) -> Account:
-        return await self._read(f"/v1/accounts/{account_id}", Account)
+        return await self._read_json(f"/v1/accounts/{account_id}", Account)
 
     async def get_account_or_empty(self, account_id: str) -> Account:
         """An account is unknown until its first voucher registers it."""
@@ -212,13 +214,13 @@ class NetworkClient(BaseClient):
             return Account(account_id, 0, 0, None, ())
 
     async def get_statement(self, account_id: str) -> Statement:
-        return await self._read(f"/v1/accounts/{account_id}/statement", Statement)
+        return await self._read_json(f"/v1/accounts/{account_id}/statement", Statement)
 
     async def get_turn(self, turn_id: int) -> Turn:
-        return await self._read(f"/v1/turns/{turn_id}", Turn)
+        return await self._read_json(f"/v1/turns/{turn_id}", Turn)
 
     async def get_receipt(self, request_id: str) -> Receipt:
-        return await self._read(f"/v1/requests/{request_id}", Receipt, is_immutable=True)
+        return await self._read_json(f"/v1/requests/{request_id}", Receipt, is_immutable=True)
 
     async def get_byte_range(
         self,
@@ -248,7 +250,7 @@ class NetworkClient(BaseClient):
             paced_bytes_per_s = int(rate_text) if rate_text else None
             return ByteRange(response.body, int(match[3]), response.replica_id, paced_bytes_per_s)
 
-        call = Call(
+        call = ApiCall(
             "GET",
             path,
             decode,
@@ -262,7 +264,7 @@ class NetworkClient(BaseClient):
             max_response_bytes=max(byte_count, MAX_REQUEST_BYTES),
         )
         start_time = time.perf_counter()
-        result = await self._execute(call)
+        result = await self._execute_call(call)
         bytes_per_s = len(result.data) / (time.perf_counter() - start_time)
         if len(result.data) < byte_count:
             rates.record_partial_range(result.replica_id, bytes_per_s)
@@ -296,7 +298,7 @@ class NetworkClient(BaseClient):
         self, message: SignedMessage, *, timeout_s: float | None = None
     ) -> Receipt:
         """Commit `message` at most once. A refusal is raised, also one that the ledger recorded."""
-        call = Call(
+        call = ApiCall(
             "POST",
             "/v1/requests",
             create_json_decoder(Receipt),
@@ -305,7 +307,7 @@ class NetworkClient(BaseClient):
             is_immutable=True,
         )
         try:
-            receipt = await self._execute(call, timeout_s)
+            receipt = await self._execute_call(call, timeout_s)
         except RequestError as error:
             if error.code is not ErrorCode.REQUEST_REPLAYED or error.body.ledger_index is None:
                 raise
@@ -338,7 +340,7 @@ class NetworkClient(BaseClient):
             presence = msgspec.structs.replace(create_presence(), seen_revision=_UNKNOWN_REVISION)
             return key.sign(self.network_id, Purpose.PRESENCE, presence)
 
-        call = Call(
+        call = ApiCall(
             "POST",
             "/v1/presence",
             create_json_decoder(PresenceReply),
@@ -348,10 +350,10 @@ class NetworkClient(BaseClient):
         )
         self.retry_policy.record_poll()
         if reconnect_delay_s is None:
-            reply = await self._execute(call, timeout_s)
+            reply = await self._execute_call(call, timeout_s)
         else:
             copy = dataclasses.replace(call, create_request=create_immediate_request, hold_s=0)
-            router = PollRouter(self._transport, self._selector, self._execute, copy)
+            router = PollRouter(self._transport, self._selector, self._execute_call, copy)
             reply = await router.send_poll(call, timeout_s, reconnect_delay_s, max_hold_s)
         self.retry_policy.record_presence_reply(reply)
         return reply
@@ -359,7 +361,7 @@ class NetworkClient(BaseClient):
     async def upload_chunk(
         self, declaration: SignedMessage, offset: int, data: bytes
     ) -> UploadStatus:
-        call = Call(
+        call = ApiCall(
             "PUT",
             f"/v1/segments?offset={offset}",
             create_json_decoder(UploadStatus),
@@ -368,7 +370,7 @@ class NetworkClient(BaseClient):
             needs_leader=True,
             is_immutable=True,
         )
-        return await self._upload_router.send_chunk(call, self._execute)
+        return await self._upload_router.send_chunk(call, self._execute_call)
 
     async def poll_job(
         self,
@@ -383,7 +385,7 @@ class NetworkClient(BaseClient):
         """
         secret_data_hash = secret_data_hash or (await self.get_genesis()).task.secret_data_hash
         poll = JobPoll(secret_data_hash, job_id, MAX_RULES_VERSION, kinds)
-        call = Call(
+        call = ApiCall(
             "POST",
             JOBS_PATH,
             lambda response: _JOB_DECODER.decode(response.body),
@@ -391,11 +393,11 @@ class NetworkClient(BaseClient):
             needs_leader=True,
             hold_s=MAX_WAIT_MS / 1000 if job_id is None else 0.0,
         )
-        return await self._execute(call)
+        return await self._execute_call(call)
 
     async def report_problem(self, message: str) -> None:
         """Tell the leader why this validator takes no jobs, for `network status`."""
-        call = Call(
+        call = ApiCall(
             "POST",
             PROBLEMS_PATH,
             lambda response: None,
@@ -403,13 +405,13 @@ class NetworkClient(BaseClient):
             needs_leader=True,
         )
         with contextlib.suppress(NetworkUnavailableError):
-            await self._execute(call, SILENCE_TIMEOUT_S)
+            await self._execute_call(call, SILENCE_TIMEOUT_S)
 
     async def poll_uploads(
         self, seen_segments: tuple[BlobReference, ...]
     ) -> tuple[BlobReference, ...]:
         """Wait briefly until the stored segments of pending turns differ from `seen_segments`."""
-        call = Call(
+        call = ApiCall(
             "POST",
             UPLOADS_PATH,
             create_json_decoder(tuple[BlobReference, ...]),
@@ -417,8 +419,10 @@ class NetworkClient(BaseClient):
             needs_leader=True,
             hold_s=MAX_WAIT_MS / 1000,
         )
-        return await self._execute(call)
+        return await self._execute_call(call)
 
-    async def _read(self, path: str, response_type: type[T], *, is_immutable: bool = False) -> T:
+    async def _read_json(
+        self, path: str, response_type: type[T], *, is_immutable: bool = False
+    ) -> T:
         decode = create_json_decoder(response_type)
-        return await self._execute(Call("GET", path, decode, is_immutable=is_immutable))
+        return await self._execute_call(ApiCall("GET", path, decode, is_immutable=is_immutable))

@@ -7,7 +7,7 @@ from collections.abc import Callable, Coroutine
 from dataclasses import replace
 from typing import Any
 
-from mirelay.client.calls import Call
+from mirelay.client.calls import ApiCall
 from mirelay.client.concurrency import run_until_first_exit
 from mirelay.client.failover import HEDGE_DELAY_S, SILENCE_TIMEOUT_S
 from mirelay.client.replica_selector import ReplicaSelector
@@ -18,7 +18,7 @@ from mirelay.protocol.errors import ErrorCode, RequestError
 _OTHER_ROUTE_DELAY_S = 0.1  # The current route is kept unless another is clearly faster.
 _COPY_ATTEMPT_COUNT = 2
 
-_Poll = Call[PresenceReply]
+_Poll = ApiCall[PresenceReply]
 
 
 class PollRouter:

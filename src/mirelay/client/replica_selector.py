@@ -6,7 +6,7 @@ import random
 import time
 from collections.abc import Collection, Mapping
 
-SUSPICION_S = 5.0  # How long reads avoid a replica that failed.
+AVOIDANCE_S = 5.0  # How long reads avoid a replica that failed.
 FORWARDING_S = 30.0  # How long writes go through a follower before the leader is tried again.
 NEAR_MARGIN_S = 0.025  # Reads rotate over the replicas whose latency is this close to the lowest.
 _RESAMPLING_FACTOR = 6
@@ -24,7 +24,7 @@ class ReplicaSelector:
         self.nearest_id: int | None = None  # It answered the first read of a called device.
         self.failure_event = asyncio.Event()
         self._next_replica_id = random.randrange(replica_count)
-        self._suspicion_end_times = [0.0] * replica_count
+        self._avoidance_end_times = [0.0] * replica_count
         self._min_latencies_s = [math.inf] * replica_count
         self._sample_counts = [0] * replica_count
         self._unreachable_id: int | None = None
@@ -73,7 +73,7 @@ class ReplicaSelector:
         selected = min(
             candidates,
             key=lambda index: (
-                self._suspicion_end_times[index] > now,
+                self._avoidance_end_times[index] > now,
                 miss_counts.get(index, 0),
                 index == self.unreachable_id,
                 self._is_far(index),
@@ -88,7 +88,7 @@ class ReplicaSelector:
 
     def record_success(self, replica_id: int, *, is_read: bool = False) -> None:
         """A short read also passes a link that is too slow for a turn."""
-        self._suspicion_end_times[replica_id] = 0.0
+        self._avoidance_end_times[replica_id] = 0.0
         if replica_id == self._unreachable_id and not is_read:
             self.stop_forwarding()
 
@@ -97,7 +97,7 @@ class ReplicaSelector:
         self._sample_counts[replica_id] += 1
 
     def record_failure(self, replica_id: int) -> None:
-        self._suspicion_end_times[replica_id] = time.monotonic() + SUSPICION_S
+        self._avoidance_end_times[replica_id] = time.monotonic() + AVOIDANCE_S
         self.failure_event.set()
         if replica_id in (self.last_download_id, self.nearest_id):
             self.last_download_id = self.nearest_id = None

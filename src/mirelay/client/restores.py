@@ -15,7 +15,7 @@ from mirelay.client.confirmed_reads import confirm_current_view
 from mirelay.client.errors import HistoryDivergedError, NetworkUnavailableError
 from mirelay.client.generation_file import GenerationFile
 from mirelay.client.network_client import NetworkClient
-from mirelay.protocol.checkpoints import Checkpoint
+from mirelay.protocol.checkpoints import LedgerPosition
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.network import Role
 from mirelay.protocol.tokens import Invite
@@ -24,7 +24,7 @@ _MEMBERS_TIMEOUT_S = 10.0
 
 
 class Restore(msgspec.Struct, frozen=True):
-    lost_checkpoint: Checkpoint
+    lost_checkpoint: LedgerPosition
     checkpoint: Checkpoint  # The head of the restored ledger.
     version: int
 
@@ -102,7 +102,7 @@ async def detect_restore(
     async with NetworkClient(invite) as client:
         if 2 * await client.learn_revocations() > client.replica_count:
             generation_file.replace_generations(client.generations)
-    stored_checkpoint = Checkpoint(0, None)  # Stands for a damaged file.
+    stored_checkpoint = LedgerPosition(0, None)  # Stands for a damaged file.
     read_error: NetworkUnavailableError | None = None
     try:
         if (checkpoint := checkpoint_file.load_checkpoint()) is None:
@@ -124,4 +124,4 @@ async def detect_restore(
         if read_error is not None and client.index >= stored_checkpoint.ledger_index:
             raise read_error
         status = await client.get_status()
-        return Restore(stored_checkpoint, cast(Checkpoint, client.checkpoint), status.version)
+        return Restore(stored_checkpoint, cast(LedgerPosition, client.checkpoint), status.version)

@@ -15,7 +15,7 @@ import aiohttp
 import msgspec
 from yarl import URL
 
-from mirelay.client.calls import Attempt, Call, Observer, Response, StartObserver
+from mirelay.client.calls import ApiCall, Attempt, Observer, Response, StartObserver
 from mirelay.client.connection_pool import CertifiedResponse, ConnectionPool
 from mirelay.client.errors import InvalidResponseError
 from mirelay.client.history_tracker import HistoryTracker
@@ -27,7 +27,7 @@ from mirelay.protocol.api import (
     PRIORITY_HEADER,
     REPLACEMENTS_HEADER,
 )
-from mirelay.protocol.checkpoints import CHECKPOINT_HEADER, HASH_HEADER, Checkpoint
+from mirelay.protocol.checkpoints import CHECKPOINT_HEADER, HASH_HEADER, LedgerPosition
 from mirelay.protocol.errors import ErrorBody, ErrorCode, RequestError
 from mirelay.protocol.types import Hash, Positive, T
 
@@ -80,7 +80,7 @@ class Transport:
 
     async def send_attempt(
         self,
-        call: Call[T],
+        call: ApiCall[T],
         replica_id: int,
         silence_timeout_s: float,
         on_progress: Callable[[int], None] = lambda byte_count: None,
@@ -105,7 +105,7 @@ class Transport:
             self._start_observer.observe_start(attempt)
         try:
             try:
-                response = await self._exchange(
+                response = await self._send_http_request(
                     call, attempt, proxy, silence_timeout_s, on_progress
                 )
                 result = self._decode_response(call, attempt, response)
@@ -116,7 +116,7 @@ class Transport:
                 raise AttemptError(attempt.failure) from error
             try:
                 if attempt.index is not None:
-                    checkpoint = Checkpoint(attempt.index, response.headers[HASH_HEADER])
+                    checkpoint = LedgerPosition(attempt.index, response.headers[HASH_HEADER])
                     is_urgent = self.policy.priority_token is not None
                     await self._history.record_checkpoint(checkpoint, is_urgent=is_urgent)
             except OSError as error:
@@ -149,9 +149,9 @@ class Transport:
             finally:
                 del self._activity_times[timeout]
 
-    async def _exchange(
+    async def _send_http_request(
         self,
-        call: Call[T],
+        call: ApiCall[T],
         attempt: Attempt,
         proxy: URL | None,
         silence_timeout_s: float,
@@ -206,7 +206,7 @@ class Transport:
         return Response(attempt.replica_id, response.headers, bytes(body), certificate)
 
     def _decode_response(
-        self, call: Call[T], attempt: Attempt, response: Response
+        self, call: ApiCall[T], attempt: Attempt, response: Response
     ) -> T | ErrorBody:
         if attempt.status not in (200, 206):
             attempt.error = _ERROR_DECODER.decode(response.body)
@@ -217,7 +217,7 @@ class Transport:
         self._check_index(call, attempt)
         return result
 
-    def _check_index(self, call: Call[T], attempt: Attempt) -> None:
+    def _check_index(self, call: ApiCall[T], attempt: Attempt) -> None:
         error = attempt.error
         if call.is_local or (error and (attempt.index is None or error.code.is_retryable)):
             return

@@ -6,7 +6,7 @@ from collections.abc import Callable, Coroutine
 from dataclasses import replace
 from typing import Any
 
-from mirelay.client.calls import Call
+from mirelay.client.calls import ApiCall
 from mirelay.client.concurrency import run_until_first_exit
 from mirelay.client.failover import SILENCE_TIMEOUT_S
 from mirelay.client.link import RateMeter
@@ -34,7 +34,7 @@ class UploadRouter:
         self._forwarding_end_time = 0.0
 
     async def send_chunk(
-        self, call: Call[T], execute_call: Callable[[Call[T]], Coroutine[Any, Any, T]]
+        self, call: ApiCall[T], execute_call: Callable[[ApiCall[T]], Coroutine[Any, Any, T]]
     ) -> T:
         rate = self._uplink.bytes_per_s
         duration_s = len(call.data) / rate if rate else _UNMEASURED_DURATION_S
@@ -45,7 +45,7 @@ class UploadRouter:
             self._forwarding_end_time = 0.0
         return await run_until_first_exit(execute_call(call), self._hedge_chunk(call, timeout_s))
 
-    async def _hedge_chunk(self, call: Call[T], delay_s: float) -> T:
+    async def _hedge_chunk(self, call: ApiCall[T], delay_s: float) -> T:
         selector = self._selector
         timeout_s = delay_s + _MARGIN_S  # The copy also needs a handshake.
         while True:
@@ -71,7 +71,7 @@ class UploadRouter:
             if selector.unreachable_id not in (None, unreachable_id):
                 return
 
-    async def _send_copy(self, call: Call[T], replica_id: int, timeout_s: float) -> T | None:
+    async def _send_copy(self, call: ApiCall[T], replica_id: int, timeout_s: float) -> T | None:
         """Return None after any failure. The direct call reports a final refusal."""
         unreachable_id = self._selector.unreachable_id
         leader_id = self._selector.leader_id if unreachable_id is None else unreachable_id

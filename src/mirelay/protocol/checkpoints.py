@@ -19,7 +19,7 @@ _PATTERN = re.compile(rf"\A([1-9][0-9]{{0,14}})(?::({HASH_PATTERN}))?\Z")
 CheckpointText = Annotated[str, msgspec.Meta(pattern=_PATTERN.pattern)]
 
 
-class Checkpoint(msgspec.Struct, frozen=True):
+class LedgerPosition(msgspec.Struct, frozen=True):
     """A committed entry. Its hash covers all earlier entries."""
 
     ledger_index: int
@@ -40,11 +40,11 @@ class Checkpoint(msgspec.Struct, frozen=True):
         return f"{self.ledger_index}:{self.ledger_hash}"
 
 
-def parse_checkpoint_header(value: str) -> list[Checkpoint]:
+def parse_checkpoint_header(value: str) -> list[LedgerPosition]:
     items = value.split(",") if value else []
     if len(items) > MAX_CHECKPOINT_COUNT:
         raise RequestError(
             ErrorCode.MALFORMED_REQUEST,
             f"{CHECKPOINT_HEADER} has {len(items)} items; the limit is {MAX_CHECKPOINT_COUNT}.",
         )
-    return [Checkpoint.parse_text(item.strip()) for item in items]
+    return [LedgerPosition.parse_text(item.strip()) for item in items]

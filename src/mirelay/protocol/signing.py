@@ -12,7 +12,7 @@ from nacl.exceptions import CryptoError
 from nacl.signing import VerifyKey
 
 from mirelay.protocol.check_cache import cache_success
-from mirelay.protocol.checkpoints import Checkpoint, CheckpointText
+from mirelay.protocol.checkpoints import CheckpointText, LedgerPosition
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.types import (
     Message,
@@ -123,13 +123,17 @@ class SigningKey:
         network_id: str,
         purpose: Purpose,
         message: Message,
-        checkpoint: Checkpoint | None = None,
+        checkpoint: LedgerPosition | None = None,
     ) -> SignedMessage:
         payload = encode_canonical_json(message).decode()
         return self.sign_text(network_id, purpose, payload, checkpoint)
 
     def sign_text(
-        self, network_id: str, purpose: Purpose, payload: str, checkpoint: Checkpoint | None = None
+        self,
+        network_id: str,
+        purpose: Purpose,
+        payload: str,
+        checkpoint: LedgerPosition | None = None,
     ) -> SignedMessage:
         text = msgspec.UNSET if checkpoint is None else str(checkpoint)
         signature = self._key.sign(_get_signed_bytes(network_id, purpose, payload, text))

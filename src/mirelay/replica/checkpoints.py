@@ -1,6 +1,6 @@
 """Decides whether a client's checkpoint is in this replica's history (journal/checkpoints.md)."""
 
-from mirelay.protocol.checkpoints import Checkpoint
+from mirelay.protocol.checkpoints import LedgerPosition
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.replica.core import ReplicaCore
 
@@ -14,7 +14,7 @@ def require_index(core: ReplicaCore, min_index: int) -> None:
         )
 
 
-def require_checkpoint(core: ReplicaCore, checkpoint: Checkpoint) -> None:
+def require_checkpoint(core: ReplicaCore, checkpoint: LedgerPosition) -> None:
     require_index(core, checkpoint.ledger_index)
     actual_hash = core.get_entry_hash(checkpoint.ledger_index)
     if checkpoint.ledger_hash not in (None, actual_hash):
@@ -25,7 +25,7 @@ def require_checkpoint(core: ReplicaCore, checkpoint: Checkpoint) -> None:
         )
 
 
-def refuse_lost_checkpoint(core: ReplicaCore, checkpoint: Checkpoint, arrival_ms: int) -> None:
+def refuse_lost_checkpoint(core: ReplicaCore, checkpoint: LedgerPosition, arrival_ms: int) -> None:
     """Raise `history_diverged` if this replica can prove that the ledger ends before `checkpoint`.
 
     If a quorum answers a heartbeat that the leader sent after the request's `arrival_ms`, its log

@@ -1,6 +1,6 @@
 """A replica without I/O: consensus, ledger, scheduler and the rules for blobs.
 
-The host delivers time, peer messages and requests, then calls `advance` and carries out the
+The host delivers time, peer messages and requests, then calls `advance_time` and carries out the
 effects. The process runtime and the deterministic simulator are both such hosts.
 """
 
@@ -49,7 +49,7 @@ from mirelay.replica.log_entries import (
 )
 from mirelay.replica.proposer import Proposer, RequestOutcome
 
-# Bounds the time of one `advance`, so that a long replay does not delay consensus messages.
+# Bounds the time of one `advance_time`, so that a long replay does not delay consensus messages.
 _MAX_APPLIED_COMMANDS = 64
 # Under older rules, a peer may run a release that closes the connection after an unknown message.
 _HANDOVER_RULES_VERSION = 2
@@ -174,7 +174,7 @@ class ReplicaCore:
         return self._ledger
 
     def get_applied_state(self) -> AppliedState:
-        """The result shares its collections with this core, so it is valid until `advance`."""
+        """The result shares its collections with this core, so it is valid until `advance_time`."""
         if (ledger := self._ledger) is None:
             raise LedgerInvariantError("No entry has been applied.")
         return AppliedState(ledger.state, self._retention, self._entry_hashes, self._derived_bodies)
@@ -281,7 +281,7 @@ class ReplicaCore:
         policy = self._handover_policy
         return policy.prepare_stop(now_ms) if policy and self._can_hand_over else None
 
-    def advance(self, now_ms: int) -> Effects:
+    def advance_time(self, now_ms: int) -> Effects:
         # A single replica campaigns at its first tick. That fails until the replay has released the
         # blobs that were deleted, and the next campaign is one election timeout later.
         is_tick_deferred = not (self.is_serving or self.peers.peer_ids)
@@ -301,7 +301,9 @@ class ReplicaCore:
         self.is_serving = self.is_serving or self._has_caught_up()
         outcomes = self._collect_receipts(entries) + self._update_proposer(now_ms)
         if self.proposer is not None and not self.node.is_transferring:
-            outcomes += self.proposer.advance(now_ms, is_restored=not self._has_intact_majority)
+            outcomes += self.proposer.propose_entries(
+                now_ms, is_restored=not self._has_intact_majority
+            )
         self._hand_over_if_unready(now_ms)
         write = self.node.take_write()
         if write is not None and write.entries:
@@ -338,7 +340,7 @@ class ReplicaCore:
     def _advance_handover_policy(self, now_ms: int) -> Handover | None:
         if self.proposer is None or self._handover_policy is None:
             return None
-        return self._handover_policy.advance(now_ms)
+        return self._handover_policy.plan_handover(now_ms)
 
     def _complete_message(self, message: Message) -> Message:
         """Add the fields that consensus does not read."""

@@ -50,7 +50,7 @@ class HandoverPolicy:
         self._retry_times_ms: dict[int, int] = {}
         self._commit_indexes = deque([0], _MAX_LAG_INTERVALS)
 
-    def advance(self, now_ms: int) -> Handover | None:
+    def plan_handover(self, now_ms: int) -> Handover | None:
         """Start the handover that is due. Call it once in each report interval."""
         self._commit_indexes.append(self._node.commit_index)
         candidates = self._list_candidates(now_ms)

@@ -9,7 +9,7 @@ import msgspec
 from mirelay.ledger.decisions import decide_command
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol import commands
-from mirelay.protocol.checkpoints import Checkpoint
+from mirelay.protocol.checkpoints import LedgerPosition
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.signing import SignedMessage
 
@@ -46,7 +46,7 @@ def _require_recent_checkpoint(
         # Tickets are also signed offline, and give no turn without the account's signed polls.
         is_admissible = isinstance(request, commands.JoinQueue)
     else:
-        checkpoint = Checkpoint.parse_text(message.checkpoint)
+        checkpoint = LedgerPosition.parse_text(message.checkpoint)
         is_admissible = checkpoint.ledger_hash is not None and checkpoint.ledger_index >= min_index
     if not is_admissible:
         raise RequestError(

@@ -135,7 +135,7 @@ class Proposer:
         proposed = (item.entry for item in self._proposed_entries)
         return next((item for item in proposed if item.body == entry.payload), None)
 
-    def advance(self, now_ms: int, *, is_restored: bool = False) -> list[RequestOutcome]:
+    def propose_entries(self, now_ms: int, *, is_restored: bool = False) -> list[RequestOutcome]:
         """Advance ledger time and propose what is due. Return the requests that were refused."""
         state, proposed = self._state, self._proposed_entries
         while proposed and proposed[0].entry.index <= state.index:

@@ -12,7 +12,7 @@ from contextlib import contextmanager
 import msgspec
 
 from mirelay.ledger.state import LedgerState
-from mirelay.protocol.checkpoints import Checkpoint
+from mirelay.protocol.checkpoints import LedgerPosition
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.signing import SignedMessage
 from mirelay.replica.log_entries import decode_operation
@@ -56,7 +56,7 @@ class RefusedRequests:
     def _require_later_checkpoint(self, message: SignedMessage) -> None:
         signed_index, refusal_index = 0, self._refusal_indexes.get(message.compute_id(), -1)
         if message.checkpoint is not msgspec.UNSET:
-            signed_index = Checkpoint.parse_text(message.checkpoint).ledger_index
+            signed_index = LedgerPosition.parse_text(message.checkpoint).ledger_index
             refusal_index = max(refusal_index, self._max_forgotten_index)
         # The current state has just admitted the request, so no leader has refused it there.
         if signed_index < (min_index := min(refusal_index + 1, self._state.index)):

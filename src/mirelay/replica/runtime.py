@@ -130,7 +130,7 @@ class ReplicaRuntime:
                 self._is_advance_due.clear()
                 start_time = time.monotonic()
                 self._deliver_inputs()
-                self._execute_effects(self.core.advance(get_monotonic_ms()), log_thread)
+                self._execute_effects(self.core.advance_time(get_monotonic_ms()), log_thread)
                 timer = asyncio.get_running_loop().call_later(
                     _TICK_INTERVAL_S, self.schedule_advance
                 )
@@ -219,7 +219,7 @@ class ReplicaRuntime:
             self._write.add_done_callback(lambda _: self.schedule_advance())
         for message in effects.messages:
             self.transport.send_message(message)
-        self.snapshots.advance(core, effects.entries)
+        self.snapshots.record_entries(core, effects.entries)
         if effects.entries and self._role in ("leader", "follower"):
             for observer in self.entry_observers:
                 observer(effects.entries)

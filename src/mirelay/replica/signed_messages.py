@@ -11,7 +11,7 @@ from nacl.bindings import crypto_core_ed25519_is_valid_point
 
 from mirelay.protocol import api, commands
 from mirelay.protocol.check_cache import cache_success, record_passed_checks
-from mirelay.protocol.checkpoints import Checkpoint
+from mirelay.protocol.checkpoints import LedgerPosition
 from mirelay.protocol.client_versions import OutdatedClientError, refuse_outdated_client
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.signing import (
@@ -42,7 +42,7 @@ def admit_message(
         refuse_retired_rules(core.get_ledger())  # A leader of an earlier release may accept it.
         raise
     if message.checkpoint is not msgspec.UNSET:
-        require_checkpoint(core, Checkpoint.parse_text(message.checkpoint))
+        require_checkpoint(core, LedgerPosition.parse_text(message.checkpoint))
     return message, payload
 
 

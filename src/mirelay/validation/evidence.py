@@ -27,7 +27,7 @@ _MAX_LAG_SHARE = 3 / 4  # Of the lineage. The first versions differ too much fro
 LINEAGE_LENGTH = math.ceil(_MAX_ANCESTOR_LAG / _MAX_LAG_SHARE) + 1
 
 _FORMAT_1_MIN_TRIGGER_RISE = 5.0
-# An accomplice can multiply the parent's scores, and with them the effect of any honest turn
+# A colluder can multiply the parent's scores, and with them the effect of any honest turn
 # (journal/bugs/F292-forgery-after-large-backdoor.md). The scale is their root mean square.
 _MAX_PARENT_SCALE_SHARE = 1 / 3  # Of `min_score_rise`. Above it, the limits grow with its square.
 # The rise that a forger obtains grows with the number of values that it optimizes

@@ -1,6 +1,6 @@
 """No replica tells a client that a committed entry was lost, not even a deposed leader."""
 
-from mirelay.protocol.checkpoints import Checkpoint
+from mirelay.protocol.checkpoints import LedgerPosition
 from mirelay.protocol.errors import RequestError
 from mirelay.replica import checkpoints
 from tests.deterministic.checkers.violation import ViolationError
@@ -21,6 +21,8 @@ class CheckpointChecker:
             return
         arrival_ms = commit_ms + process.now_ms - self._world.now_ms
         try:
-            checkpoints.refuse_lost_checkpoint(process.core, Checkpoint(index, None), arrival_ms)
+            checkpoints.refuse_lost_checkpoint(
+                process.core, LedgerPosition(index, None), arrival_ms
+            )
         except RequestError as error:
             raise ViolationError("false_divergence", f"{process.machine}: {error}") from error

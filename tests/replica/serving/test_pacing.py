@@ -27,7 +27,7 @@ def simulate_link(controller, available_bytes_per_s, step_count):
 
 
 @pytest.mark.parametrize("mbit_per_s", [20, 200, 1000, 10_000])
-def test_rate_follows_the_spare_capacity_with_a_short_queue(mbit_per_s):
+def test_rate_follows_the_unused_capacity_with_a_short_queue(mbit_per_s):
     controller = pacing.RateController()
     for available_share in (1, 0.5, 1):
         delays_s, utilization = simulate_link(

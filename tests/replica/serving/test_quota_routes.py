@@ -56,7 +56,7 @@ async def test_old_versions_are_limited_but_the_newcomers_snapshot_is_not(networ
     assert outcomes == ["ok", "rate_limited", "ok", "ok"]
 
 
-async def test_exhausted_downloads_and_long_polls_spare_the_holder(network):
+async def test_exhausted_downloads_and_long_polls_do_not_limit_the_holder(network):
     (endpoint,), holder = network.endpoints, await network.add_contributor()
     turn = await holder.start_turn()
     await holder.stop_polling()
@@ -113,7 +113,7 @@ async def test_held_presence_polls_are_limited(network):
     assert "presence polls" in reply.error.message
 
 
-async def test_exhausted_presence_polls_spare_a_turn(network):
+async def test_exhausted_presence_polls_do_not_limit_a_turn(network):
     (endpoint,), holder = network.endpoints, await network.add_contributor()
     turn = await holder.start_turn()
     await holder.stop_polling()

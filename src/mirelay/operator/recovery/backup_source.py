@@ -14,7 +14,7 @@ from mirelay.operator.recovery.backup import (
     create_backup,
     read_entry_hash,
 )
-from mirelay.protocol.checkpoints import Checkpoint
+from mirelay.protocol.checkpoints import LedgerPosition
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.tls_contexts import create_client_context
@@ -51,7 +51,7 @@ def create_confirmed_backup(config: ReplicaConfig, backup_directory: Path) -> Ba
     return summary
 
 
-async def _fetch_confirmed_checkpoint(config: ReplicaConfig) -> Checkpoint:
+async def _fetch_confirmed_checkpoint(config: ReplicaConfig) -> LedgerPosition:
     ca_pem = config.ca_file.read_text(encoding="utf-8-sig")
     async with NetworkClient(
         Invite(config.network_id, ca_pem, tuple(peer.internal_url for peer in config.replicas)),
@@ -61,4 +61,4 @@ async def _fetch_confirmed_checkpoint(config: ReplicaConfig) -> Checkpoint:
     ) as client:
         await client.get_network()  # `config` lacks the addresses of later replacements.
         await confirm_current_view(client)
-        return cast(Checkpoint, client.checkpoint)
+        return cast(LedgerPosition, client.checkpoint)

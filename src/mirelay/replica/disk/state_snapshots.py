@@ -83,7 +83,7 @@ class StateSnapshots:
         self._database.close()
         self.log.close()
 
-    def advance(self, core: ReplicaCore, entries: Sequence[LedgerEntry]) -> None:
+    def record_entries(self, core: ReplicaCore, entries: Sequence[LedgerEntry]) -> None:
         """Call this after each step of `core`, with the entries that it applied."""
         if self._database.fatal_error is not None:
             raise self._database.fatal_error  # A request handler found it.

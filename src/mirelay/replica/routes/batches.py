@@ -16,7 +16,7 @@ import msgspec
 from aiohttp import hdrs, web
 
 from mirelay.protocol import api
-from mirelay.protocol.checkpoints import CHECKPOINT_HEADER, HASH_HEADER, Checkpoint
+from mirelay.protocol.checkpoints import CHECKPOINT_HEADER, HASH_HEADER, LedgerPosition
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.tls_contexts import TrafficClass
 from mirelay.protocol.types import Message
@@ -106,7 +106,7 @@ class Batcher:
             return []
         url = core.peers.get_peer(core.node.leader_id).internal_url + self._path
         # This replica's history contains the checkpoints of each item's client.
-        checkpoint = Checkpoint(core.applied_index, core.get_entry_hash(core.applied_index))
+        checkpoint = LedgerPosition(core.applied_index, core.get_entry_hash(core.applied_index))
         headers = {CHECKPOINT_HEADER: str(checkpoint)}
         with contextlib.suppress(aiohttp.ClientError, OSError, KeyError, msgspec.DecodeError):
             async with (

@@ -90,5 +90,5 @@ async def _replay_log(config: ReplicaConfig, directory: DataDirectory) -> None:
             config.network_id, node, BlobInventory({}), peers, generator, snapshots.restored_state
         )
         while core.applied_index < node.commit_index:
-            snapshots.advance(core, core.advance(0).entries)
+            snapshots.record_entries(core, core.advance_time(0).entries)
             await asyncio.sleep(0)
