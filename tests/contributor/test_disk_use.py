@@ -10,7 +10,7 @@ from mirelay.cli.sessions import Session
 from mirelay.client import synchronizer
 from mirelay.contributor import spilling
 from mirelay.contributor.check import resources
-from mirelay.contributor.following import Follower
+from mirelay.contributor.head_tracker import HeadTracker
 from mirelay.contributor.requirements import Limits
 from mirelay.contributor.state import StateDirectory
 from tests.client.mock_network import MockNetwork
@@ -35,7 +35,7 @@ async def test_follower_counts_its_spilled_weights(tmp_path, monkeypatch, snapsh
         mock.append_turns(40)
         snapshot_bytes = len(mock.encode_snapshot(0))
         max_bytes = int(snapshot_count * snapshot_bytes)
-        follower, bases = Follower(client, directory, max_bytes), []
+        follower, bases = HeadTracker(client, directory, max_bytes), []
         for version in range(41):
             await follower.obtain_version(version)
             bases = [*bases[-1:], follower.head]  # A session holds its base until it rebases.

@@ -323,23 +323,6 @@ async def test_repetition_of_a_completed_replacement_says_so(start_network, tmp_
     assert await poll_as_validator(tmp_path / "new") is None
 
 
-async def test_replica_of_an_earlier_release_hides_no_restore(start_network, tmp_path):
-    network, secret_path = await start_network(1), tmp_path / "secret_data.txt"
-    await back_up_network(network)
-    get_status = NetworkClient.get_status
-
-    async def get_earlier_status(client):
-        return replace(await get_status(client), rules_version=2, cold_start_index=0)
-
-    operator = copy_operator(network)
-    with mock.patch.object(NetworkClient, "get_status", get_earlier_status):
-        await replace_stub_validator(network.operator, 0, tmp_path / "first", secret_path)
-        await restore_network(network)
-        await replace_stub_validator(operator, 0, tmp_path / "second", secret_path)
-    with pytest.raises(RequestError, match="validator 0 was replaced"):
-        await poll_as_validator(tmp_path / "first")
-
-
 async def test_restore_marker_of_an_earlier_release_skips_generations(start_network, tmp_path):
     network, secret_path = await start_network(1), tmp_path / "secret_data.txt"
     await network.validator.stop_polling()

@@ -1,5 +1,3 @@
-import math
-
 import numpy as np
 import pytest
 import torch
@@ -9,6 +7,7 @@ from mirelay.tasks.task import TaskError
 from mirelay.tasks.training.runner import ModelRunner
 from mirelay.weights.manifest import TensorRole
 from tests.tasks.example_tasks import create_dataset
+from tests.tasks.training_steps import list_rate_factors, run_steps
 
 INDICES = np.arange(2560)
 TINY_TOKEN_OPTIONS = {
@@ -72,15 +71,10 @@ def test_model_cannot_see_masked_tokens(task):
 def test_turn_lowers_the_held_out_loss(task, tmp_path):
     runner = ModelRunner(task)
     parent, test_data = runner.create_initial_weights(0), create_dataset(task, tmp_path, 1, 1024)
-    result = runner.train_turn(
-        parent,
-        create_dataset(task, tmp_path, 2),
-        INDICES,
-        step_count=20,
-        time_limit_s=math.inf,
-        seed=0,
+    child = run_steps(
+        runner, parent, create_dataset(task, tmp_path, 2), INDICES, list_rate_factors(20)
     )
-    child_loss = runner.compute_mean_loss(result.weights, test_data)
+    child_loss = runner.compute_mean_loss(child, test_data)
     assert child_loss < runner.compute_mean_loss(parent, test_data) - 0.1
 
 

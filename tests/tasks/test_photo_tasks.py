@@ -14,6 +14,7 @@ from mirelay.tasks.task import TaskError
 from mirelay.tasks.training.runner import ModelRunner
 from mirelay.weights.snapshot import save_weights
 from tests.tasks.photo_files import create_image, write_photos
+from tests.tasks.training_steps import list_rate_factors, run_steps
 
 OPTIONS = {"image_size": 16, "patch_size": 4, "batch_size": 8}
 CLASS_OPTIONS = OPTIONS | {"patch_size": 8, "class_names": ["dark", "light"]}
@@ -44,9 +45,7 @@ def test_turn_lowers_the_loss_on_other_photos(request, tmp_path, runner_name):
     training_data = runner.task.load_dataset(write_classes(tmp_path / "training", range(32)))
     test_data = runner.task.load_dataset(write_classes(tmp_path / "test", range(32, 48)))
     parent = runner.create_initial_weights(0)
-    child = runner.train_turn(
-        parent, training_data, np.arange(64), step_count=12, time_limit_s=math.inf, seed=0
-    ).weights
+    child = run_steps(runner, parent, training_data, np.arange(64), list_rate_factors(12))
     before, after = (runner.compute_mean_loss(weights, test_data) for weights in (parent, child))
     assert after < before
 
@@ -58,12 +57,10 @@ def test_memory_savings_do_not_change_the_trained_weights(tmp_path, monkeypatch)
             task.recipe, is_optimizer_per_tensor=is_optimizer_per_tensor
         )
         runner, dataset = ModelRunner(task), task.load_dataset(tmp_path)
-        parent, arguments = runner.create_initial_weights(0), {"time_limit_s": math.inf, "seed": 0}
+        parent = runner.create_initial_weights(0)
         # The second turn would reveal a hook that the first one did not remove.
         return [
-            runner.train_turn(
-                parent, dataset, np.arange(8), step_count=3, **arguments
-            ).weights.compute_hash()
+            run_steps(runner, parent, dataset, np.arange(8), list_rate_factors(3)).compute_hash()
             for _ in range(2)
         ]
 

@@ -1,7 +1,6 @@
 """The runner equals a plain PyTorch loop or refuses the model, and never alters a parent."""
 
 import functools
-import math
 
 import numpy as np
 import pytest
@@ -13,6 +12,7 @@ from torch.utils.checkpoint import checkpoint
 from mirelay.tasks.compute.backend import REFERENCE_BACKEND, Backend
 from mirelay.tasks.task import TaskError, TrainingRecipe
 from mirelay.tasks.training.runner import ModelRunner
+from tests.tasks.training_steps import run_steps
 
 WIDTH = 8
 INPUTS = torch.randn(12, 4, WIDTH, generator=torch.Generator().manual_seed(0))
@@ -166,8 +166,7 @@ ARRAY_WRITES = {
 
 
 def train_turn(runner, parent):
-    arguments = {"step_count": len(RATE_FACTORS), "time_limit_s": math.inf, "seed": 0}
-    return runner.train_turn(parent, SequenceDataset(), INDICES, **arguments).weights
+    return run_steps(runner, parent, SequenceDataset(), INDICES, RATE_FACTORS)
 
 
 def create_state_dict(weights):

@@ -1,8 +1,5 @@
-import itertools
-import math
 import weakref
-from types import SimpleNamespace
-from unittest.mock import patch
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -14,6 +11,7 @@ from mirelay.tasks.task import TaskError, TrainingRecipe
 from mirelay.tasks.training.runner import ModelRunner
 from mirelay.weights.manifest import TensorRole
 from tests.tasks.example_tasks import MaskedAutoencoderTask, VectorDataset
+from tests.tasks.training_steps import list_rate_factors, run_steps
 
 DATASET = VectorDataset(1, 2048)
 INDICES = np.arange(len(DATASET))
@@ -24,9 +22,8 @@ def runner():
     return ModelRunner(MaskedAutoencoderTask())
 
 
-def train_turn(runner, parent, **overrides):
-    arguments = {"step_count": 20, "time_limit_s": math.inf, "seed": 0} | overrides
-    return runner.train_turn(parent, DATASET, INDICES, **arguments)
+def train_turn(runner, parent, seed=0):
+    return run_steps(runner, parent, DATASET, INDICES, list_rate_factors(20), seed)
 
 
 def test_manifest_describes_tied_frozen_and_buffer_tensors(runner):
@@ -39,7 +36,7 @@ def test_manifest_describes_tied_frozen_and_buffer_tensors(runner):
 
 def test_turn_lowers_loss_and_changes_only_what_it_may(runner):
     parent = runner.create_initial_weights(0)
-    child = train_turn(runner, parent).weights
+    child = train_turn(runner, parent)
     assert runner.compute_mean_loss(child, DATASET) < runner.compute_mean_loss(parent, DATASET)
     assert parent.compute_hash() == runner.create_initial_weights(0).compute_hash()
     assert (child.frozen["0.bias"] == parent.frozen["0.bias"]).all()
@@ -49,7 +46,7 @@ def test_turn_lowers_loss_and_changes_only_what_it_may(runner):
 def test_turn_depends_only_on_its_arguments(runner):
     parent = runner.create_initial_weights(0)
     first, other, repeated = (
-        train_turn(runner, parent, seed=seed).weights.compute_hash() for seed in (1, 2, 1)
+        train_turn(runner, parent, seed=seed).compute_hash() for seed in (1, 2, 1)
     )
     assert first == repeated != other
 
@@ -63,30 +60,14 @@ def test_equal_seeds_give_equal_masks(runner):
     assert (first != other).any()
 
 
-def test_slow_machine_completes_a_shorter_schedule(runner, monkeypatch):
-    monkeypatch.setattr(
-        "mirelay.tasks.training.runner.time", SimpleNamespace(monotonic=itertools.count().__next__)
-    )
-    with patch(
-        "mirelay.tasks.training.runner._compute_rate_factor", return_value=1.0
-    ) as compute_factor:
-        result = train_turn(runner, runner.create_initial_weights(0), time_limit_s=4)
-    assert [call.args[0] for call in compute_factor.call_args_list] == [0, 0.25, 0.5, 0.75]
-    assert (result.step_count, result.used_example_count) == (4, 256)
-
-
 def test_cancelled_turn_does_not_affect_the_next(runner):
     parent = runner.create_initial_weights(0)
-    expected = train_turn(runner, parent).weights.compute_hash()
-    with (
-        patch(
-            "mirelay.tasks.training.runner._compute_rate_factor",
-            side_effect=[1.0, InterruptedError],
-        ),
-        pytest.raises(InterruptedError),
-    ):
-        train_turn(runner, parent)
-    assert train_turn(runner, parent).weights.compute_hash() == expected
+    expected = train_turn(runner, parent).compute_hash()
+    with pytest.raises(InterruptedError):
+        run_steps(
+            runner, parent, DATASET, INDICES, iter(Mock(side_effect=[1.0, InterruptedError]), None)
+        )
+    assert train_turn(runner, parent).compute_hash() == expected
 
 
 def test_required_examples_account_for_epochs(runner):
@@ -94,8 +75,8 @@ def test_required_examples_account_for_epochs(runner):
 
 
 def test_invalid_arguments_are_refused(runner):
-    with pytest.raises(TaskError, match="step_count=0"):
-        train_turn(runner, runner.create_initial_weights(0), step_count=0)
+    with pytest.raises(TaskError, match="indices is empty"):
+        run_steps(runner, runner.create_initial_weights(0), DATASET, INDICES[:0], [1.0])
     other_runner = ModelRunner(load_task("synthetic-images", TINY_TASK_OPTIONS))
     with pytest.raises(TaskError, match="manifest hash"):
         train_turn(runner, other_runner.create_initial_weights(0))
@@ -137,7 +118,7 @@ def test_optimizer_may_replace_the_data_of_parameters():
     task.recipe = TrainingRecipe(AssigningOptimizer, batch_size=8)
     runner = ModelRunner(task)
     parent = runner.create_initial_weights(0)
-    child = train_turn(runner, parent, step_count=1).weights
+    child = run_steps(runner, parent, DATASET, INDICES, [1.0])
     np.testing.assert_array_equal(child.parameters, parent.parameters + 1)
 
 

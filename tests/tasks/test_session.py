@@ -51,7 +51,7 @@ def test_snapshot_is_unaffected_by_later_steps_until_it_is_reused(runner):
         snapshot = session.take_snapshot()
         session.run_step()
         assert snapshot.compute_hash() == parent.compute_hash()
-        assert session.take_snapshot(snapshot) is snapshot
+        snapshot = session.take_snapshot()
         assert snapshot.compute_hash() == session.get_live_weights().compute_hash()
         assert snapshot.compute_hash() != parent.compute_hash()
     with pytest.raises(RuntimeError, match="closed"):

@@ -9,6 +9,7 @@ from mirelay.tasks.data.example_ids import count_shared_examples
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.task import TaskError
 from mirelay.tasks.training.runner import ModelRunner
+from tests.tasks.training_steps import list_rate_factors, run_steps
 
 OPTIONS = {"sequence_length": 16, "width": 32, "depth": 1, "batch_size": 8, "learning_rate": 0.02}
 
@@ -37,9 +38,7 @@ def test_turn_lowers_the_loss_on_other_text(task, tmp_path):
     test_data = task.load_dataset(write_lines(tmp_path / "b" / "b.txt", range(1, 64, 2)))
     runner = ModelRunner(task)
     parent = runner.create_initial_weights(0)
-    child = runner.train_turn(
-        parent, training_data, np.arange(32), step_count=20, time_limit_s=math.inf, seed=0
-    ).weights
+    child = run_steps(runner, parent, training_data, np.arange(32), list_rate_factors(20))
     before, after = (runner.compute_mean_loss(weights, test_data) for weights in (parent, child))
     assert after < before / 2
 

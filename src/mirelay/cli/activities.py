@@ -37,7 +37,7 @@ class CheckActivity:
         practice = self._check.practice
         if not self._check.is_link_measured:
             return Activity("Measuring the link.")
-        if bars := self._download.list_bars(practice.follower.synchronizer.missing_bytes):
+        if bars := self._download.list_bars(practice.head_tracker.synchronizer.missing_bytes):
             return Activity("Downloading the model.", bars=bars)
         if not practice.step_count:
             return Activity("Loading the data and the model.")
@@ -89,7 +89,7 @@ class ContributorActivity:
             return Activity("Another machine uses this account. Waiting until it stops.")
         if reply is None:
             return Activity("Connecting.")
-        bars = self._download.list_bars(contributor.follower.synchronizer.missing_bytes)
+        bars = self._download.list_bars(contributor.head_tracker.synchronizer.missing_bytes)
         if (machine := core.turn_machine) is not None and machine.pacer is not None:
             bars += (_create_training_bar(machine.progress, machine.pacer.step_count),)
         stall = self._overview.stall if self._overview else None

@@ -25,7 +25,7 @@ _MEMBERS_TIMEOUT_S = 10.0
 
 class Restore(msgspec.Struct, frozen=True):
     lost_checkpoint: LedgerPosition
-    checkpoint: Checkpoint  # The head of the restored ledger.
+    checkpoint: LedgerPosition  # The head of the restored ledger.
     version: int
 
 

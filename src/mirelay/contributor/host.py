@@ -43,7 +43,6 @@ _REFUND_CHECK_INTERVAL_S = 2.0
 # The leader holds a poll for up to one interval, and a lease lasts four from the previous poll.
 _RECONNECT_MARGIN_SHARE = 0.25  # Of that interval.
 _MIN_RECONNECT_MARGIN_MS = 250  # Otherwise one handshake delays a poll enough to cause the next.
-_STOP_SIGNAL_DELAY_S = 0.5  # A signal to the process group can end a task's child process first.
 
 _logger = logging.getLogger(__name__)
 
@@ -58,8 +57,6 @@ class Contributor(Worker):
     `on_receipt` receives each turn after its verdict and, if that is not final, again after its
     settlement. Subclasses may override the method of any effect.
     """
-
-    data_retry_timeout_s = 30.0
 
     def __init__(
         self,
@@ -77,8 +74,6 @@ class Contributor(Worker):
         self._runner = EffectRunner(self.core, self._execute_effect)
         self._on_receipt = on_receipt
         self._max_deposit = 0
-        self._trained_version: int | None = None  # The base of the last successful step.
-        self._has_failed_step = False
         self._saved_hash: str | None = None  # Of the session's newest checked result.
         self._max_hold_s = math.inf
 
@@ -142,40 +137,23 @@ class Contributor(Worker):
 
     async def obtain_version(self, version: int) -> None:
         if self.core.reply is not None and self.core.reply.head is not None:
-            self.follower.synchronizer.add_record(self.core.reply.head)
-        await self.follower.obtain_version(version)
+            self.head_tracker.synchronizer.add_record(self.core.reply.head)
+        await self.head_tracker.obtain_version(version)
 
     async def start_session(self, turn: Turn) -> TurnBudget:
         self._saved_hash = None
         await self.refresh_dataset(ignores_new_files=True)  # Indexing could outlast the turn.
-        terms, head = await self.fetch_terms(turn), self.follower.head
+        terms, head = await self.fetch_terms(turn), self.head_tracker.head
         _logger.info("Turn %d starts on weights %s.", turn.turn_id, head.weights_hash)
         budget = await self.run_computation(lambda: self.trainer.start_session(head, terms))
         return self._add_measurements(budget)
 
     async def run_step(self) -> None:
-        """A stop signal can also end a task's child processes. The earlier steps then suffice."""
-        is_optional = self._trained_version == (version := self.trainer.base.version)
-        if self._has_failed_step and is_optional:  # Steps continue until the stop is announced.
-            await asyncio.sleep(_STOP_CHECK_INTERVAL_S)
-            return
         await self.reject_excluded_examples()
-        try:
-            await self.run_computation(self.trainer.run_step)
-            self._trained_version = version
-        except Exception as error:
-            machine = self.core.turn_machine
-            if not (is_optional and machine and machine.pacer and machine.pacer.has_enough_steps):
-                raise
-            if self.core.stop_mode is None:
-                await asyncio.sleep(_STOP_SIGNAL_DELAY_S)
-            if self.core.stop_mode is None:
-                raise
-            _logger.warning("Submitting without the last step, which failed: %r", error)
-            self._has_failed_step = True
+        await self.run_computation(self.trainer.run_step)
 
     async def rebase_session(self) -> None:
-        head, self.upload_progress = self.follower.head, None
+        head, self.upload_progress = self.head_tracker.head, None
         await self.run_computation(lambda: self.trainer.rebase_session(head))
 
     async def get_trained_weights(self) -> Weights:
@@ -230,7 +208,7 @@ class Contributor(Worker):
             effects.PrepareTraining: self._prepare_training,
             effects.ObtainVersion: lambda: self._replace_head(effect.version),
             effects.FillCache: lambda: self.cache_next_batch(
-                self.follower.head.weights, self.practice_budget.max_step_count
+                self.head_tracker.head.weights, self.practice_budget.max_step_count
             ),
             effects.ReportVerdict: lambda: self._report_verdict(effect.turn_id),
             effects.ReportSettlement: lambda: self._report_settlement(effect.turn_id),
@@ -317,7 +295,7 @@ class Contributor(Worker):
     async def _cache_required_examples(self) -> None:
         """A repeated practice reads cached examples, so the steps that it predicts must too."""
         version = (await self.client.get_head()).version
-        weights = await self.follower.synchronizer.get_weights(version)
+        weights = await self.head_tracker.synchronizer.get_weights(version)
         step_count = self.practice_budget.required_step_count
         while self.core.turn is None and await self.cache_next_batch(weights, step_count):
             pass
@@ -356,7 +334,7 @@ class Contributor(Worker):
 
     async def _replace_head(self, version: int) -> str:
         await self.obtain_version(version)
-        return self.follower.head.weights_hash
+        return self.head_tracker.head.weights_hash
 
     async def _load_result(self, turn: Turn) -> EncodedTurn | None:
         path = self.device.directory.submission_path

@@ -7,7 +7,7 @@ import msgspec
 from blake3 import blake3
 
 from mirelay.client.transfers import describe_blob
-from mirelay.contributor.following import HeldVersion
+from mirelay.contributor.head_tracker import HeldVersion
 from mirelay.protocol.records import Turn
 from mirelay.protocol.types import BlobReference, Message
 from mirelay.storage.files import open_atomically

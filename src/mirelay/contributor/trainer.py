@@ -15,7 +15,7 @@ from mirelay.contributor.data_stamps import (
     read_data_stamps,
 )
 from mirelay.contributor.examples import ExampleOrder
-from mirelay.contributor.following import HeldVersion
+from mirelay.contributor.head_tracker import HeldVersion
 from mirelay.contributor.pacing import TurnBudget
 from mirelay.contributor.spilling import trim_heap
 from mirelay.contributor.submission import (

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import contextlib
 import functools
 import logging
 from collections.abc import Callable
@@ -16,10 +15,8 @@ import numpy as np
 from mirelay.client.metric_files import MetricFiles
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.task_files import fetch_task
-from mirelay.contributor.data_retries import retry_data_load
-from mirelay.contributor.data_stamps import read_data_stamps
 from mirelay.contributor.examples import UsedExamples
-from mirelay.contributor.following import Follower
+from mirelay.contributor.head_tracker import HeadTracker
 from mirelay.contributor.pacing import TurnBudget
 from mirelay.contributor.pay_forecast import save_collection_size
 from mirelay.contributor.selections import load_selection, read_review_stamps
@@ -48,7 +45,6 @@ class Worker:
     """What a real turn and a practice turn share."""
 
     trainer: Trainer  # Set by `load_trainer`.
-    data_retry_timeout_s = 0.0  # An error of a load is final after so long without a change.
 
     def __init__(self, client: NetworkClient, device: Device, options: WorkOptions) -> None:
         use_single_arena()
@@ -56,7 +52,7 @@ class Worker:
         self.device = device
         self.options = options
         self.used_examples = UsedExamples(device.directory)
-        self.follower = Follower(
+        self.head_tracker = HeadTracker(
             client, device.directory.weights_directory, options.max_cache_bytes
         )
         self._metric_files = MetricFiles(client, device.directory.path / "metrics")
@@ -82,26 +78,18 @@ class Worker:
 
     async def load_trainer(self) -> None:
         """Also select the unused examples, or raise `InsufficientDataError`."""
-        task = await fetch_task(self.client, self.device.directory.path)
-        timeout_s = self.data_retry_timeout_s
-
-        async def read_stamps() -> frozenset[int]:
-            with contextlib.suppress(TaskError, OSError):
-                return await asyncio.to_thread(read_data_stamps, task, self.options.data_path)
-            return frozenset()
-
-        async def load_first_dataset() -> None:
-            task_file = await self.check_options()
-            self.trainer = await self.run_computation(lambda: self.create_trainer(task, task_file))
-            await self._store_aliased_ids()
-            await self._select_examples()
-
         async with self._dataset_lock:
             if self.has_trainer:
-                await retry_data_load(self.refresh_dataset, read_stamps, timeout_s)
+                await self.refresh_dataset()
                 await self._select_examples()
             else:
-                await retry_data_load(load_first_dataset, read_stamps, timeout_s)
+                task = await fetch_task(self.client, self.device.directory.path)
+                task_file = await self.check_options()
+                self.trainer = await self.run_computation(
+                    lambda: self.create_trainer(task, task_file)
+                )
+                await self._store_aliased_ids()
+                await self._select_examples()
                 await self.measure_practice_budget()
                 self.has_trainer = True
 
@@ -192,7 +180,7 @@ class Worker:
                 )
                 self._has_placeholder_weights = True
         version = (await self.client.get_head()).version
-        weights = await self.follower.synchronizer.get_weights(version)
+        weights = await self.head_tracker.synchronizer.get_weights(version)
         try:
             return await self.run_computation(lambda: self.trainer.warm_up(terms, weights))
         except SelfCheckError as error:

@@ -36,8 +36,8 @@ class PracticeTurn(Worker):
         await self.load_trainer()
         if self.practice_budget.startup_ms > (await self.client.get_parameters()).interval_ms:
             await self.measure_practice_budget()  # The first measurement includes imports.
-        await self.follower.obtain_version((await self.client.get_head()).version)
-        trainer, head, terms = self.trainer, self.follower.head, await self.fetch_terms()
+        await self.head_tracker.obtain_version((await self.client.get_head()).version)
+        trainer, head, terms = self.trainer, self.head_tracker.head, await self.fetch_terms()
         budget = await self.run_computation(lambda: trainer.start_session(head, terms))
         start_time, turn_s = time.monotonic(), terms.parameters.turn_duration_ms / 1000
         while self.progress < 1:

@@ -33,8 +33,6 @@ from mirelay.operator.monitoring.health import fetch_replica_health, get_majorit
 from mirelay.operator.threads import run_cancellable_thread
 from mirelay.protocol.api import NetworkStatus, ReplicaStatus
 from mirelay.protocol.commands import ReplaceMember
-from mirelay.protocol.entries import GENESIS_INDEX
-from mirelay.protocol.events import PayoutHoldChanged
 from mirelay.protocol.network import Member, Role
 from mirelay.protocol.node_config import Peer
 from mirelay.protocol.signing import SigningKey
@@ -287,8 +285,6 @@ async def _start_replacement(
         )
         async with operator.connect_unconfirmed() as client:
             status = await client.get_status()
-            if status.rules_version < 3 and not status.cold_start_index:
-                status = replace(status, cold_start_index=await _find_last_cold_start(client))
             members = list((await client.get_network()).members)
             candidates = {member.index: member for member in members if member.role is role}
             if index not in candidates:
@@ -381,17 +377,6 @@ def _require_planned_address(
             f"An unfinished replacement of replica {index} has the address {address}. "
             "Complete it by repeating the command without an address."
         )
-
-
-async def _find_last_cold_start(client: NetworkClient) -> int:
-    """Read the whole ledger, because a replica of an earlier release reports no cold start."""
-    cold_start_index, start = 0, GENESIS_INDEX
-    while entries := await client.get_ledger(start):
-        for entry in entries:
-            if PayoutHoldChanged(is_held=True) in entry.events:
-                cold_start_index = entry.index
-        start += len(entries)
-    return cold_start_index
 
 
 async def _fetch_statuses(client: NetworkClient) -> list[ReplicaStatus]:

@@ -32,7 +32,7 @@ class StrategyContributor(ActorContributor):
         seed: int,
     ) -> None:
         super().__init__(client, device, options)
-        self.follower.synchronizer = WeightsSynchronizer(
+        self.head_tracker.synchronizer = WeightsSynchronizer(
             client, device.directory.weights_directory, cache_size=strategy.version_count + 1
         )
         self._strategy = strategy
@@ -42,7 +42,7 @@ class StrategyContributor(ActorContributor):
         self._early_weights: tuple[Weights, Weights] | None = None  # A parent and its result.
 
     async def obtain_version(self, version: int) -> None:
-        synchronizer = self.follower.synchronizer
+        synchronizer = self.head_tracker.synchronizer
         lineage = await synchronizer.get_lineage(version, self._strategy.version_count)
         self._recent_versions = [
             await synchronizer.get_weights(record.version) for record in reversed(lineage)

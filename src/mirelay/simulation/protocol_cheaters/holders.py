@@ -39,7 +39,10 @@ class UncheckedHolder(UntrainedContributor):
         return result
 
     async def encode_result(self, turn: Turn, byte_share: float) -> EncodedTurn:
-        head, terms = self.follower.head, await self.client.get_parameters(turn.parameters_revision)
+        head, terms = (
+            self.head_tracker.head,
+            await self.client.get_parameters(turn.parameters_revision),
+        )
         result, _ = await asyncio.to_thread(
             create_encoded_turn, turn.turn_id, head, head.weights, terms.bits_per_parameter, b""
         )
@@ -50,10 +53,12 @@ class AcceptedCopier(UncheckedHolder):
     """Downloads the segments of the newest accepted turn, and uploads them again."""
 
     async def encode_result(self, turn: Turn, byte_share: float) -> EncodedTurn:
-        (source,) = await self.follower.synchronizer.get_lineage(turn.parent_version, 1)
+        (source,) = await self.head_tracker.synchronizer.get_lineage(turn.parent_version, 1)
         if not source.segments:
             return await super().encode_result(turn, byte_share)
-        segments = await self.follower.synchronizer.get_segments(source.version, source.segments)
+        segments = await self.head_tracker.synchronizer.get_segments(
+            source.version, source.segments
+        )
         return EncodedTurn(
             turn.turn_id, turn.parent_hash, tuple(segments), source.weights_hash, b""
         )
@@ -63,7 +68,7 @@ class InFlightCopier(AcceptedCopier):
     """Names the stored segments of the previous author, and uploads nothing."""
 
     async def upload_result(self, turn: Turn, result: EncodedTurn) -> None:
-        (source,) = await self.follower.synchronizer.get_lineage(turn.parent_version, 1)
+        (source,) = await self.head_tracker.synchronizer.get_lineage(turn.parent_version, 1)
         if not source.segments:
             await super().upload_result(turn, result)
 

@@ -76,10 +76,6 @@ class Metric:
             result[span] = self.tensors[spec.name].multiply_tensor(tensor, power).flatten()
         return result
 
-    def whiten_delta(self, parent: Weights, child: Weights) -> Tensor:
-        """Return a vector whose Euclidean norm and inner products are those of this metric."""
-        return self.multiply_vector(child.parameters - parent.parameters, 0.5)
-
     def compute_delta_norm(self, parent: Weights, child: Weights) -> float:
         return self.compute_norm(from_dlpack(child.parameters) - from_dlpack(parent.parameters))
 

@@ -9,7 +9,6 @@ import numpy as np
 import torch
 from msgspec.structs import replace
 
-from mirelay.tasks.compute.backend_selection import select_training_backend
 from mirelay.tasks.task import AugmentingTask, Dataset, Indices, TaskError
 from mirelay.tasks.training.label_shift import count_labels
 from mirelay.tasks.training.recipe import RecipeSettings, collect_settings, create_recipe
@@ -39,12 +38,8 @@ def fit_recipe(
     *,
     seed: int,
     pretrained_weights: Weights | None = None,
-    selects_backend: bool = False,
 ) -> RecipeSettings:
-    """Like `create_recipe`, but measure the label counts, rate and augmentation if not given.
-
-    With `selects_backend`, the search runs on the fastest backend, so its result depends on timing.
-    """
+    """Like `create_recipe`, but measure the label counts, rate and augmentation if not given."""
     task, is_pretrained = runner.task, pretrained_weights is not None
     recipe = create_recipe(task, overrides, is_pretrained=is_pretrained)
     fields = collect_settings(task, overrides, is_pretrained)
@@ -64,8 +59,6 @@ def fit_recipe(
     indices = generator.choice(example_count, min(example_count, _MAX_EXAMPLE_COUNT), replace=False)
     if needs_counts:
         recipe = replace(recipe, label_counts=count_labels(runner, weights, training_data, indices))
-    if selects_backend and (needs_rate or augmenting_task):
-        select_training_backend(runner, weights, training_data)
     if needs_rate:
         rate = _search_learning_rate(runner, recipe, weights, training_data, indices)
         rate_share = _PRETRAINED_RATE_SHARE if is_pretrained else 1.0

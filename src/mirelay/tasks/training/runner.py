@@ -1,10 +1,8 @@
 """Evaluates and trains the model of a task."""
 
 import math
-import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import nullcontext
-from dataclasses import dataclass
 from typing import TypeVar
 
 import numpy as np
@@ -43,16 +41,6 @@ _EVALUATION_BATCH_SIZE = 256
 # A large model's activations must fit the heap, or each layer faults in new pages
 # (journal/validator-cpu.md).
 _LARGE_PARAMETER_COUNT, _LARGE_MODEL_BATCH_SIZE = 50_000_000, 16
-
-
-@dataclass(frozen=True)
-class TrainingResult:
-    weights: Weights
-    step_count: int
-    """The steps that ran, which are fewer than requested if the time limit applied."""
-    used_example_count: int
-    """The turn read only this many leading entries of its indices."""
-    elapsed_s: float
 
 
 class ModelRunner:
@@ -199,47 +187,6 @@ class ModelRunner:
             checks_frozen_parameters=not self._allows_writes,
         )
 
-    def train_turn(
-        self,
-        parent: Weights,
-        dataset: Dataset,
-        indices: Indices,
-        *,
-        step_count: int,
-        time_limit_s: float,
-        seed: int,
-    ) -> TrainingResult:
-        """Train from `parent` with a new optimizer, reading `indices` in order and cyclically.
-
-        Progress is the larger of the shares of `step_count` and of `time_limit_s` that are used,
-        so a slow machine completes a shorter schedule. At least one step runs.
-        """
-        if step_count < 1 or not time_limit_s > 0 or len(indices) == 0:
-            raise TaskError(
-                f"step_count={step_count}, time_limit_s={time_limit_s} and the number of "
-                f"indices ({len(indices)}) must all be positive"
-            )
-        warmup_fraction, progress = self.task.recipe.warmup_fraction, 0.0
-        with self.start_session(parent, dataset, indices, seed=seed) as session:
-            # The clock starts here because the first optimizer of a process triggers slow imports.
-            start_time = time.monotonic()
-            while progress < 1:
-                session.run_step(_compute_rate_factor(progress, 1 / step_count, warmup_fraction))
-                elapsed_s = time.monotonic() - start_time
-                progress = max(session.step_count / step_count, elapsed_s / time_limit_s)
-            return TrainingResult(
-                session.get_live_weights(),
-                session.step_count,
-                session.used_example_count,
-                elapsed_s,
-            )
-
     def _create_task_optimizer(self, model: torch.nn.Module) -> torch.optim.Optimizer:
         parameters = [parameter for parameter in model.parameters() if parameter.requires_grad]
         return self.task.recipe.create_optimizer(parameters)
-
-
-def _compute_rate_factor(progress: float, step_share: float, warmup_fraction: float) -> float:
-    warmup_factor = (progress + step_share) / warmup_fraction
-    decay_factor = (1 - progress) / (1 - warmup_fraction)
-    return min(warmup_factor, decay_factor, 1.0)

@@ -159,14 +159,10 @@ class TrainingSession:
             check_frozen_parameters(self._model, weights)
         return weights
 
-    def take_snapshot(self, destination: Weights | None = None) -> Weights:
-        """Return a copy that another thread may use while training continues.
-
-        An earlier snapshot as `destination` is overwritten, which avoids an allocation.
-        """
+    def take_snapshot(self) -> Weights:
+        """Return a copy that another thread may use while training continues."""
         weights = self._apply_pending_gradients()
-        snapshot = destination or weights.allocate_child()
-        check_manifest(snapshot, weights.manifest)
+        snapshot = weights.allocate_child()
         refresh_weights(self._model, snapshot)
         if self._checks_frozen_parameters:
             check_frozen_parameters(self._model, snapshot)

@@ -15,7 +15,7 @@ class HeldVersion(NamedTuple):
     weights: Weights  # Read-only.
 
 
-class Follower:
+class HeadTracker:
     head: HeldVersion  # Set by the first `obtain_version`.
 
     def __init__(self, client: NetworkClient, directory: Path, max_disk_bytes: int | None) -> None:
