@@ -51,7 +51,7 @@ def list_codes(health):
         ("network", {"pay": PayOutlook(False, 1024, 4096)}, "pay_uneven"),
         ("network", {"pay": PayOutlook(True, 1024, 4096)}, "pay_suspended"),
         ("network", {"parameters": replace(NETWORK.parameters, max_version=3)}, "MAX_VERSION"),
-        ("network", {"audit_backlog": 5}, "AUDIT_BACKLOG"),
+        ("network", {"audit_backlog": 32}, "AUDIT_BACKLOG"),
         ("network", {"ticket_count": 0}, "QUEUE_EMPTY"),
         ("scheduler", {"online_ticket_count": 0}, "NOBODY_ONLINE"),
         ("scheduler", {"ready_count": 0}, "ALL_DOWNLOADING"),

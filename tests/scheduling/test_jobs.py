@@ -51,9 +51,9 @@ def test_challenges_of_one_turn_run_in_order_so_that_a_copy_cannot_take_the_awar
     assert job_ids == ["audit-1", "challenge-1", None]
 
 
-def create_established_table():
+def create_established_table(**parameters):
     """Validator 0 gates, 1 audits and 2 is idle. Turns 2 and 3 await their audit."""
-    harness = Harness(gate_timeout_ms=60_000)
+    harness = Harness(gate_timeout_ms=120_000, **parameters)
     for account_id in [*harness.accounts, harness.accounts[0]]:
         harness.accept_turn(harness.assign_turn(account_id))
         harness.apply_request(account_id, commands.JoinQueue())
@@ -85,14 +85,27 @@ def test_gate_is_reserved_only_briefly():
     assert [poll_for_job(table, 2, time_ms) for time_ms in (0, 249, 250)] == [None, None, "gate-4"]
 
 
-@pytest.mark.parametrize(("backlog", "expected_index"), [(2, 1), (3, 0)])
-def test_gate_goes_to_the_auditing_validator_while_it_keeps_up(backlog, expected_index):
+@pytest.mark.parametrize(("online_indexes", "expected_index"), [((2, 1, 0), 0), ((2, 1), 1)])
+def test_gates_stay_on_one_validator_and_fail_over_to_the_auditor(online_indexes, expected_index):
     harness, table = create_established_table()
-    if backlog == 3:
-        harness.accept_turn(harness.assign_turn(harness.accounts[0]))
+    for index in online_indexes:
+        table.record_poll(index, None, 4000)
     harness.submit_turn(harness.assign_turn(harness.accounts[1]))
-    indexes = [index for index in (2, 0, 1) if table.take_job(index, 0, [JobKind.GATE])]
-    assert (len(harness.state.unaudited_turns), indexes) == (backlog, [expected_index])
+    indexes = [index for index in online_indexes if table.take_job(index, 4000, [JobKind.GATE])]
+    assert indexes == [expected_index]
+
+
+@pytest.mark.parametrize(
+    ("max_audit_backlog", "last_version", "expected_versions"),
+    [(32, 8, [2, None, None]), (32, 17, [2, 9, None]), (32, 18, [2, 9, 17]), (5, 6, [2, 3, 4])],
+    ids=["one-block", "second-block", "half-of-the-limit", "limit"],
+)
+def test_audit_backlog_spreads_over_validators(max_audit_backlog, last_version, expected_versions):
+    harness, table = create_established_table(max_audit_backlog=max_audit_backlog)
+    while harness.state.head.version < last_version:
+        harness.accept_turn(harness.assign_turn(harness.add_account()))
+    jobs = [table.take_job(index, 0, [JobKind.AUDIT]) for index in (1, 2, 0)]
+    assert [job and job.turn.version for job in jobs] == expected_versions
 
 
 def test_confirmation_goes_to_the_idle_validator():

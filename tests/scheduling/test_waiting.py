@@ -60,7 +60,7 @@ def test_wait_follows_the_observed_rate():
     [
         ({"pause_reason": "Maintenance."}, "paused", "no turn can start"),
         ({"is_validator_online": False}, "no_validator", "no turn can start"),
-        ({"audit_backlog": 5}, "audit_backlog", "no turn can start"),
+        ({"audit_backlog": 32}, "audit_backlog", "no turn can start"),
         ({"idle_ms": 60_000}, None, "stalled"),
         ({"accepted_count": 2}, None, "too few turns"),
         ({"ticket_count": 40_000}, None, "still counting"),

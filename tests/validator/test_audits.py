@@ -1,10 +1,14 @@
 """No delta is paid twice, whatever happens to the validator or to the lineage."""
 
+import sqlite3
+from contextlib import closing
+
 import pytest
 from msgspec.structs import replace
 
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.ledger import lineage
+from mirelay.validation import delta_history
 from tests.validator.random_chain import RandomChain
 
 
@@ -28,7 +32,18 @@ async def test_no_combination_of_undone_deltas_is_paid(chain, event):
         assert await chain.score_delta(auditor, delta) < honest_score / 10
 
 
-async def test_old_deltas_are_not_paid_after_a_deep_revert(chain):
+async def test_history_keeps_only_the_newest_directions(chain, monkeypatch):
+    monkeypatch.setattr(delta_history, "_KEPT_DIRECTION_COUNT", 20)
+    deltas, auditor = chain.append_versions(100), await chain.start_auditor()
+    with closing(sqlite3.connect(chain.path)) as database:
+        query = "SELECT count(direction), count(signature) FROM deltas"
+        assert database.execute(query).fetchone() == (20, 100)
+    assert await chain.score_delta(auditor, deltas[0]) == 0
+
+
+@pytest.mark.parametrize("kept_count", [20, 1000])
+async def test_old_deltas_are_not_paid_after_a_deep_revert(chain, monkeypatch, kept_count):
+    monkeypatch.setattr(delta_history, "_KEPT_DIRECTION_COUNT", kept_count)
     deltas, auditor = chain.append_versions(320), await chain.start_auditor()
     chain.revert_version(21)
     chain.append_versions(300)

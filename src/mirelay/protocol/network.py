@@ -37,7 +37,7 @@ class Parameters(Message, frozen=True, kw_only=True):
     max_reward: Positive = 100
     challenge_bond: Positive = 100
     min_client_version: Positive = MIN_CLIENT_VERSION  # An older client gets no ticket and no turn.
-    max_audit_backlog: Positive = 5
+    max_audit_backlog: Positive = 32
     # The versions per turn duration. 1 is the strict relay.
     pipeline_depth: Annotated[int, Meta(ge=1, le=MAX_PIPELINE_DEPTH)] = DEFAULT_PIPELINE_DEPTH
     max_version: Positive | None = None  # No turn starts that could become a later version.

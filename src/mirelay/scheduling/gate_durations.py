@@ -5,7 +5,6 @@ from collections import defaultdict, deque
 _SAMPLE_COUNT = 2  # One gate can be slow because of its submission or an empty cache.
 _MAX_SAMPLE_AGE_MS = 3_600_000
 _MIN_SLOWDOWN_FACTOR = 4  # A gate reads 128 to 512 examples.
-_MAX_GATES_PER_AUDIT = 8  # An audit reads about 1,024.
 
 
 class GateDurations:
@@ -16,21 +15,6 @@ class GateDurations:
 
     def record_gate(self, validator_index: int, start_ms: int, end_ms: int) -> None:
         self._samples[validator_index].append((start_ms, end_ms))
-
-    def find_slow_auditors(
-        self, audits: "GateDurations", indexes: set[int], time_ms: int, limit_ms: int
-    ) -> set[int]:
-        """Return those whose latest `audits` exceed `limit_ms`, and far exceed another's gates.
-
-        During a backlog the auditing validator gets no gate, so only its audits show its speed.
-        """
-        gates_ms = [item for index in indexes if (item := self._list_durations(index, time_ms))]
-        if not gates_ms:
-            return set()
-        fastest_ms = _MAX_GATES_PER_AUDIT * min(map(max, gates_ms))
-        limit_ms = max(limit_ms, _MIN_SLOWDOWN_FACTOR * fastest_ms)
-        audits_ms = {index: audits._list_durations(index, time_ms) for index in indexes}
-        return {index for index, values in audits_ms.items() if min(values, default=0) > limit_ms}
 
     def find_slow_validators(
         self, indexes: set[int], time_ms: int, limit_ms: int, *, tries_unmeasured: bool

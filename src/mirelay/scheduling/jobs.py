@@ -1,7 +1,7 @@
-"""Distribution of jobs over the validators (journal/verdicts.md).
+"""Distribution of jobs over the validators (journal/validator-scaling.md).
 
-A validator caches the outputs of recent versions, so all audits go to one validator. An audit
-reuses the outputs of the gate, so gates go to the same one while it keeps up.
+Gates stay on one validator, which has evaluated the next parent. The others audit. Consecutive
+audits share a secret gradient, so each block of versions goes to one validator.
 """
 
 import math
@@ -16,21 +16,20 @@ from mirelay.ledger.rules.undoing import find_due_undo
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.api import MAX_WAIT_MS, Job, JobKind
 from mirelay.protocol.errors import ErrorCode, RequestError
-from mirelay.protocol.records import Challenge, Suspicion
+from mirelay.protocol.records import Challenge, Suspicion, Turn
 from mirelay.scheduling.gate_durations import GateDurations
 
 # The chain waits for a gate, so any validator may take one that stays unclaimed for this long.
 GATE_RESERVATION_MS = 250
 
 _VALIDATOR_TIMEOUT_MS = 2 * MAX_WAIT_MS
-_MAX_SHARED_BACKLOG = 2  # With more unaudited turns, gates leave the auditing validator.
-_SEARCHED_VERSION_COUNT = 32
+_AUDIT_BLOCK_SIZE = 8  # The versions that one secret gradient serves.
+_SEARCHED_VERSION_COUNT = 64
 _MAX_CLAIM_COUNT = 3
 # In turn durations. The reference turns of a challenge take up to 8 at the calibrated speed.
 _TRAINING_TIMEOUT_TURN_COUNT = 32
 _ALL_KINDS = tuple(JobKind)
-# An audit stays reserved, because another validator would first have to fill its cache.
-_RESERVATIONS_MS = {JobKind.GATE: GATE_RESERVATION_MS, JobKind.UNDO: 0, JobKind.AUDIT: math.inf}
+_RESERVATIONS_MS = {JobKind.GATE: GATE_RESERVATION_MS, JobKind.UNDO: 0}
 
 
 @dataclass(slots=True)
@@ -51,7 +50,7 @@ class JobTable:
         self._job_states: dict[str, _JobState] = {}
         self._last_poll_ms: dict[int, int] = {}
         self._start_ms = state.time_ms
-        self._gate_durations, self._audit_durations = GateDurations(), GateDurations()
+        self._gate_durations = GateDurations()
 
     def list_online_validators(self, time_ms: int) -> set[int]:
         return {
@@ -125,8 +124,8 @@ class JobTable:
         )
         if time_ms - job_state.changed_ms >= reservation_ms:
             return validator_index in indexes
-        gate_indexes, audit_indexes = _find_last_validators(state)
-        audit_indexes = self._list_auditing_validators() or audit_indexes
+        gate_indexes, auditors = self._find_recent_validators()
+        audit_indexes = {auditors[max(auditors)]} if auditors else set()
         if job.kind is JobKind.AUDIT and time_ms - self._start_ms < _VALIDATOR_TIMEOUT_MS:
             indexes |= audit_indexes  # It may not have found this leader yet.
         indexes = indexes - job_state.earlier_indexes or indexes
@@ -135,25 +134,34 @@ class JobTable:
         indexes -= gates.find_slow_validators(
             indexes, time_ms, limit_ms, tries_unmeasured=job.kind is JobKind.GATE
         )
-        if job.kind is JobKind.GATE:
-            is_shared = len(state.unaudited_turns) <= _MAX_SHARED_BACKLOG
-            indexes = (indexes & audit_indexes if is_shared else indexes - audit_indexes) or indexes
-            return validator_index in (indexes & gate_indexes or indexes)
-        if job.kind is JobKind.AUDIT:
-            slow_indexes = gates.find_slow_auditors(
-                self._audit_durations, indexes, time_ms, limit_ms
-            )
-            indexes = indexes - slow_indexes or indexes
-            indexes = indexes & audit_indexes or indexes
-        indexes = indexes - gate_indexes or indexes
-        return validator_index in (indexes - audit_indexes or indexes)
+        if job.kind is JobKind.GATE:  # The latest auditor has a recent gradient too.
+            return validator_index in (indexes & gate_indexes or indexes & audit_indexes or indexes)
+        if job.kind is not JobKind.AUDIT:
+            indexes = indexes - audit_indexes or indexes
+            return validator_index in (indexes - gate_indexes or indexes)
+        if (owner_index := auditors.get(_get_audit_block(job.turn))) in indexes:
+            # At the limit the chain has stopped, so a second gradient delays nothing.
+            is_full = len(state.unaudited_turns) >= state.parameters.max_audit_backlog
+            return validator_index in (indexes if is_full else {owner_index})
+        if 2 * len(state.unaudited_turns) <= state.parameters.max_audit_backlog:
+            indexes = indexes - gate_indexes or indexes
+        busy_indexes = {auditors.get(_get_audit_block(turn)) for turn in state.unaudited_turns}
+        return validator_index in (indexes & audit_indexes - busy_indexes or indexes)
 
-    def _list_auditing_validators(self) -> set[int]:
-        return {
-            item.validator_index
-            for item in self._job_states.values()
-            if item.job.kind is JobKind.AUDIT and item.validator_index is not None
-        }
+    def _find_recent_validators(self) -> tuple[set[int], dict[int, int]]:
+        """Return the validator of the newest gate, if any, and the latest auditor of each block."""
+        state, gate_indexes, auditors = self._state, set[int](), {}
+        for version in state.versions[max(len(state.versions) - _SEARCHED_VERSION_COUNT, 0) :]:
+            if version.turn_id is not None:
+                turn = state.turns[version.turn_id]
+                if turn.gate_validator_index is not None:
+                    gate_indexes = {turn.gate_validator_index}
+                if turn.audit is not None:
+                    auditors[_get_audit_block(turn)] = turn.audit.validator_index
+        for item in self._job_states.values():
+            if item.job.kind is JobKind.AUDIT and item.validator_index is not None:
+                auditors[_get_audit_block(item.job.turn)] = item.validator_index
+        return gate_indexes, auditors
 
     def _update_job_states(self, time_ms: int) -> None:
         previous_states = self._job_states
@@ -161,11 +169,10 @@ class JobTable:
             job.job_id: self._job_states.get(job.job_id) or _JobState(job, time_ms, time_ms)
             for job in _list_jobs(self._state)
         }
-        durations = {JobKind.GATE: self._gate_durations, JobKind.AUDIT: self._audit_durations}
         for job_id, item in previous_states.items():
-            is_measured = item.job.kind in durations and job_id not in self._job_states
+            is_measured = item.job.kind is JobKind.GATE and job_id not in self._job_states
             if is_measured and item.validator_index is not None:
-                durations[item.job.kind].record_gate(item.validator_index, item.changed_ms, time_ms)
+                self._gate_durations.record_gate(item.validator_index, item.changed_ms, time_ms)
         online_indexes = self.list_online_validators(time_ms)
         for job_state in self._job_states.values():
             terms = self._state.get_terms(job_state.job.turn)
@@ -178,20 +185,8 @@ class JobTable:
                 _release_job(job_state, time_ms)
 
 
-def _find_last_validators(state: LedgerState) -> tuple[set[int], set[int]]:
-    """Return the validators of the newest gate and audit. Each set has at most one index."""
-    gate_indexes: set[int] = set()
-    for version in reversed(
-        state.versions[max(len(state.versions) - _SEARCHED_VERSION_COUNT, 0) :]
-    ):
-        if version.turn_id is None:
-            continue
-        turn = state.turns[version.turn_id]
-        if not gate_indexes and turn.gate_validator_index is not None:
-            gate_indexes = {turn.gate_validator_index}
-        if turn.audit is not None:
-            return gate_indexes, {turn.audit.validator_index}
-    return gate_indexes, set()
+def _get_audit_block(turn: Turn) -> int:
+    return turn.parent_version // _AUDIT_BLOCK_SIZE
 
 
 def _may_train(job: Job) -> bool:

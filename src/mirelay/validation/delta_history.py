@@ -14,6 +14,7 @@ from mirelay.weights.model_weights import FloatArray
 RECENT_VERSION_COUNT = 16
 MAX_UNDONE_COUNT = 256
 
+_KEPT_DIRECTION_COUNT = 512  # Each has 33 kB. An older one is recomputed if it is undone.
 _SKETCH_SIZE = 16384
 _SIGNATURE_BIT_COUNT = 512
 _PARAMETERS_PER_DIRECTION = 16  # A longer basis would span every delta of a very small model.
@@ -25,6 +26,8 @@ _SCHEMA = """
         version INTEGER PRIMARY KEY, weights_hash, is_undone, signature, direction
     );
     CREATE INDEX IF NOT EXISTS signatures ON deltas (is_undone, version, signature);
+    CREATE INDEX IF NOT EXISTS directions ON deltas (is_undone, version)
+        WHERE direction IS NOT NULL;
 """
 
 
@@ -72,6 +75,19 @@ class DeltaHistory:
             "INSERT OR REPLACE INTO deltas VALUES (?, ?, ?, ?, ?)",
             (version, weights_hash, is_undone, sketch.signature, direction.tobytes()),
         )
+        self._database.execute(
+            "UPDATE deltas SET direction = NULL "
+            "WHERE direction IS NOT NULL AND is_undone = 0 AND version <= ?",
+            (version - _KEPT_DIRECTION_COUNT,),
+        )
+
+    def list_incomplete_versions(self, parent_version: int) -> list[tuple[int, bool]]:
+        """Return `(version, is_undone)` for each deleted direction that `load_basis` may read."""
+        return self._database.execute(
+            "SELECT version, is_undone FROM deltas WHERE direction IS NULL "
+            "AND (is_undone = 1 OR version BETWEEN ? AND ?) ORDER BY version",
+            (parent_version - RECENT_VERSION_COUNT + 1, parent_version),
+        ).fetchall()
 
     def mark_undone(self, first_version: int, last_version: int) -> None:
         """An undone delta keeps its pay, and it can improve the model again at any later time."""
@@ -102,7 +118,7 @@ class DeltaHistory:
         recent = range(parent_version, 0, -1)[: min(RECENT_VERSION_COUNT, max_count)]
         versions = [*recent, *(version for _, version in undone)]
         query = f"SELECT direction FROM deltas WHERE version IN ({','.join('?' * len(versions))})"
-        data = b"".join(row[0] for row in self._database.execute(query, versions))
+        data = b"".join(row[0] or b"" for row in self._database.execute(query, versions))
         return np.frombuffer(data, np.float16).astype(np.float32).reshape(-1, len(sketch.whitened))
 
     def _find_nearest(

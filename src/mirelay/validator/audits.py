@@ -82,6 +82,9 @@ class Auditor:
                     self.is_replaying = records[-1].version < last_version
                     for previous, record in pairwise(records):
                         await self._record_version(history, metric, previous, record)
+                for version, is_undone in history.list_incomplete_versions(last_version):
+                    for pair in pairwise(await self._client.get_versions(version - 1, 2)):
+                        await self._record_version(history, metric, *pair, is_undone=is_undone)
 
     async def _fetch_next_records(self, history: DeltaHistory, last_version: int) -> list[Version]:
         """Return the last recorded version and some of its successors, or nothing at the end."""
@@ -97,7 +100,13 @@ class Auditor:
         return records if count else []
 
     async def _record_version(
-        self, history: DeltaHistory, metric: Metric, previous: Version, record: Version
+        self,
+        history: DeltaHistory,
+        metric: Metric,
+        previous: Version,
+        record: Version,
+        *,
+        is_undone: bool = False,
     ) -> None:
         parent, child = await self._find_weights(previous), await self._find_weights(record)
 
@@ -109,8 +118,12 @@ class Auditor:
                 history.mark_undone(record.restored_version + 1, record.version)
             if record.inverted_version:
                 history.mark_undone(record.inverted_version, record.inverted_version)
-            sketch, is_undone = history.create_sketch(metric, delta), record.turn_id is None
-            history.add_sketch(record.version, sketch, record.weights_hash, is_undone=is_undone)
+            history.add_sketch(
+                record.version,
+                history.create_sketch(metric, delta),
+                record.weights_hash,
+                is_undone=is_undone or record.turn_id is None,
+            )
 
         await asyncio.to_thread(add_delta)
 

@@ -55,6 +55,7 @@ class GateRunner:
         worker, terms = self.worker, await self._terms.fetch_terms()
         _, limits = terms.load_settings(worker.runner.task, version)
         await worker.run_function(worker.select_backend, head, limits)
+        await worker.run_function(worker.fill_prefix_cache, head)
         await self.sample_ancestors(version)
         self._next_parent = version, head
         await self.prepare_next_gate()

@@ -14,7 +14,8 @@ from mirelay.validator.versions import VersionReader
 from mirelay.validator.worker import Worker
 
 _MAX_GRADIENT_COUNT = 2  # Audits lag behind the gate.
-_MAX_INTERVAL_COUNT = 3  # The age at which a gradient is no longer used.
+_MAX_INTERVAL_COUNT = 4  # The age at which a gradient is no longer used.
+_EARLY_VERSION_COUNT = 32  # The gradient changes fastest in these.
 
 
 class _Entry(NamedTuple):
@@ -30,6 +31,7 @@ class GradientCache:
         self._reader = reader
         self._entries = deque[_Entry](maxlen=_MAX_GRADIENT_COUNT)
         self._lock = asyncio.Lock()
+        self._audit_interval_count = 1
 
     async def find_gradient(
         self, worker: Worker, version: int, interval_count: int = _MAX_INTERVAL_COUNT
@@ -41,6 +43,22 @@ class GradientCache:
                 if entry[:2] == (worker.secret_data_hash, record.version):
                     return entry.gradient
         return None
+
+    async def prepare_gates(self, worker: Worker, version: int, is_gating: bool) -> None:
+        """Refresh the gates' gradient. Any validator may get the first gate."""
+        is_early = version < _EARLY_VERSION_COUNT
+        # Frequent refreshes can fall behind, and audits must not add further ones then.
+        self._audit_interval_count = 2 if is_gating and is_early else 1
+        if is_gating:
+            is_due = await self.find_gradient(worker, version, 1 if is_early else 2) is None
+        else:
+            is_due = all(item.secret_data_hash != worker.secret_data_hash for item in self._entries)
+        if is_due:
+            await self.refresh_gradient(worker, version)
+
+    async def get_audit_gradient(self, worker: Worker, version: int) -> SecretGradient:
+        gradient = await self.find_gradient(worker, version, self._audit_interval_count)
+        return gradient or await self.refresh_gradient(worker, version)
 
     async def refresh_gradient(self, worker: Worker, version: int) -> SecretGradient:
         """Compute a gradient at `version`, unless one is less than an interval old."""

@@ -27,8 +27,6 @@ from mirelay.validator.versions import VersionReader
 from mirelay.validator.worker import Worker
 from mirelay.weights.model_weights import Weights
 
-_MAX_GRADIENT_INTERVAL_COUNT = 2  # An older gradient lowers honest scores.
-
 
 class JobRunner:
     """Runs one job at a time, under the terms of its turn's assignment."""
@@ -92,9 +90,7 @@ class JobRunner:
     async def _audit_turn(self, turn: Turn) -> commands.ReportAudit:
         worker, version = self.worker, turn.parent_version
         terms, limits, parent, child = await self._prepare_turn(turn)
-        gradient = await self._gradients.find_gradient(
-            worker, version, _MAX_GRADIENT_INTERVAL_COUNT
-        ) or await self._gradients.refresh_gradient(worker, version)
+        gradient = await self._gradients.get_audit_gradient(worker, version)
         recipe, _ = terms.load_settings(worker.runner.task, version)
         return await self._auditor.audit_turn(
             turn, worker, (parent, child), limits, terms.metric, gradient, recipe

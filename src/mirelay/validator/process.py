@@ -3,9 +3,9 @@
 import asyncio
 import logging
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, asynccontextmanager
+from contextlib import ExitStack, asynccontextmanager, contextmanager, nullcontext
 from pathlib import Path
 from typing import NoReturn, Protocol
 
@@ -251,7 +251,8 @@ class _Validator:
                 if worker.secret_data_hash != self._gate_worker.secret_data_hash:
                     await self._wait_for_secret(worker)
                 worker.copy_backend(self._gate_worker)
-                await gradients.refresh_gradient(worker, (await self._client.get_head()).version)
+                version = (await self._client.get_head()).version
+                await gradients.prepare_gates(worker, version, self._is_gating.is_set())
                 await asyncio.sleep(_HEAD_POLL_INTERVAL_S)
 
     async def _prefetch_segments(self) -> NoReturn:
@@ -290,7 +291,15 @@ class _Validator:
                     self._disk_error_workers.discard(worker)
                     usage.record_job(sum(item.forward_count for item in self._workers))
                     if isinstance(runner, GateRunner):
-                        await runner.prepare_next_gate()
+                        with self._pause_background_work():
+                            await runner.prepare_next_gate()
+
+    @contextmanager
+    def _pause_background_work(self) -> Iterator[None]:
+        with ExitStack() as stack:
+            for worker in self._workers[1:]:
+                stack.enter_context(worker.pause_evaluation())
+            yield
 
     @asynccontextmanager
     async def _recover_from_failure(self, activity: str, worker: Worker) -> AsyncIterator[None]:
@@ -353,10 +362,7 @@ class _Validator:
         if job.kind is JobKind.GATE:
             self._gated_version = job.turn.parent_version + 1
             self._is_gating.set()
-        with ExitStack() as stack:
-            if job.kind in _GATE_KINDS:
-                for worker in self._workers[1:]:
-                    stack.enter_context(worker.pause_evaluation())
+        with self._pause_background_work() if job.kind in _GATE_KINDS else nullcontext():
             if job.undo is None:
                 verdict = await runner.run_job(job)
             else:

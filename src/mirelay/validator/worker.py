@@ -4,20 +4,22 @@ import asyncio
 import threading
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import CancelledError, ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from typing import ParamSpec
 
 import numpy as np
 import torch
 from blake3 import blake3
+from torch.autograd.graph import saved_tensors_hooks
 from torch.utils._pytree import tree_leaves
 
 from mirelay.protocol.network import TaskSpecification
 from mirelay.protocol.node_config import ValidatorConfig
 from mirelay.protocol.types import T
 from mirelay.tasks.compute.backend_selection import select_evaluation_backend
-from mirelay.tasks.compute.threads import limit_default_threads
 from mirelay.tasks.custom.pinning import load_pinned_task
+from mirelay.tasks.photos.preset_tasks import PhotoClassTask
+from mirelay.tasks.pretrained.task import PretrainedTask
 from mirelay.tasks.task import Batch, Dataset, Indices, Task
 from mirelay.tasks.training.runner import Losses, ModelRunner
 from mirelay.validation.public_limits import GateLimits
@@ -33,7 +35,7 @@ _P = ParamSpec("_P")
 
 
 class PausableRunner(ModelRunner):
-    """Starts a batch only while `may_run` is set."""
+    """Starts a batch, or either pass through a layer, only while `may_run` is set."""
 
     def __init__(
         self, task: Task, may_run: threading.Event, on_batch: Callable[[], None] = lambda: None
@@ -55,7 +57,22 @@ class PausableRunner(ModelRunner):
         batches: Iterable[Batch],
         function: Callable[[torch.nn.Module, Batch], T],
     ) -> list[T]:
-        return super().map_batches(weights, map(self._start_batch, batches), function)
+        def run_batch(model: torch.nn.Module, batch: Batch) -> T:
+            with ExitStack() as stack, saved_tensors_hooks(torch.Tensor.detach, self._wait_to_run):
+                for module in model.modules():
+                    if isinstance(module, torch.nn.Linear | torch.nn.Conv2d):
+                        hook = module.register_forward_pre_hook(lambda *_: self._wait_to_run(None))
+                        stack.enter_context(hook)
+                return function(model, batch)
+
+        # Hooks can change a custom model's behavior: torch.func refuses them, for example.
+        is_hooked = isinstance(self.task, PretrainedTask | PhotoClassTask)
+        batches = map(self._start_batch, batches)
+        return super().map_batches(weights, batches, run_batch if is_hooked else function)
+
+    def _wait_to_run(self, value: T) -> T:
+        self._may_run.wait()
+        return value
 
     def start_step(self) -> None:
         """Wait for `may_run`, and report progress. Call it before each training step."""
@@ -136,6 +153,16 @@ class Worker:
         indices = select_evaluation_indices(self.secret_data)
         self.runner.compute_losses(weights, self.secret_data, indices)
 
+    def fill_prefix_cache(self, weights: Weights) -> None:
+        """Stop at the first batch that adds no entry, so that a restart evaluates only one."""
+        if cache := getattr(self.runner.task, "prefix_cache", None):
+            indices = select_evaluation_indices(self.secret_data)
+            for batch in self.runner.load_batches(self.secret_data, indices):
+                byte_count = cache.byte_count
+                self.runner.compute_batch_losses(weights, [batch], seed=0)
+                if cache.byte_count == byte_count:
+                    return
+
     @contextmanager
     def pause_evaluation(self) -> Iterator[None]:
         self.may_run.clear()
@@ -182,7 +209,7 @@ class Worker:
         self.secret_data = load_secret_data(task, config.secret_data, secret_data_hash)
         if cache := getattr(task, "prefix_cache", None):
             if self._first_worker is None:
-                cache.clear_entries()
+                cache.open_directory(config.data_directory / "prefix-cache", secret_data_hash)
             else:
                 vars(task)["prefix_cache"] = vars(self._first_worker.runner.task)["prefix_cache"]
         self._sampling_key = _derive_sampling_key(self.secret_data)

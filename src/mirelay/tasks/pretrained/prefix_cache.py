@@ -7,7 +7,7 @@ import sqlite3
 import tempfile
 import threading
 from collections.abc import Callable, Sequence
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
 import torch
@@ -22,7 +22,7 @@ _MAX_DISK_SHARE = 0.25  # Of the free space.
 
 
 class PrefixCache:
-    """An entry reveals its example, so it is in a file without a name, which ends with the process.
+    """An entry reveals its example, so by default it is in an unnamed temporary file.
 
     A full cache evicts nothing: examples are read cyclically, so eviction would prevent every hit.
     """
@@ -55,6 +55,20 @@ class PrefixCache:
             if connection := self._connections.pop(os.getpid(), None):
                 connection.close()
             self.byte_count, self.is_full = 0, False
+
+    def open_directory(self, directory: Path, dataset_hash: str) -> None:
+        """Keep the entries across restarts. Delete a damaged file, and those of other datasets."""
+        self.clear_entries()
+        path, is_intact = directory / f"{dataset_hash}.sqlite", False
+        if path.exists():
+            with suppress(sqlite3.DatabaseError), closing(sqlite3.connect(path)) as connection:
+                is_intact = connection.execute("PRAGMA quick_check").fetchone() == ("ok",)
+        if not is_intact:
+            shutil.rmtree(directory, ignore_errors=True)
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self.shared_path = path
+        self.clear_entries()  # Another thread may have opened the previous file again.
+        self.byte_count = path.stat().st_size if is_intact else 0
 
     def run_model(
         self,
@@ -128,7 +142,8 @@ class PrefixCache:
                 self.shared_path or "", isolation_level=None, check_same_thread=False
             )
             connection.executescript(
-                "PRAGMA temp_store = FILE; PRAGMA page_size = 65536; PRAGMA synchronous = OFF;"
+                "PRAGMA temp_store = FILE; PRAGMA page_size = 65536;"
+                f"PRAGMA synchronous = {'NORMAL' if self.shared_path else 'OFF'};"
                 f"PRAGMA journal_mode = {'WAL' if self.shared_path else 'MEMORY'};"
                 "CREATE TABLE IF NOT EXISTS entries (key BLOB PRIMARY KEY, shape, content)"
             )
