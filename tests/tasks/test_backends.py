@@ -14,11 +14,13 @@ from mirelay.tasks.compute import backend_selection
 from mirelay.tasks.compute.backend import REFERENCE_BACKEND, Backend
 from mirelay.tasks.compute.backend_selection import (
     _has_fast_bfloat16,
+    is_bfloat16_sufficient,
     list_devices,
     select_evaluation_backend,
     select_training_backend,
 )
 from mirelay.tasks.compute.device_transfers import DeviceTransferMode
+from mirelay.tasks.models.model_state import create_manifest, read_weights
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.task import TaskError
 from mirelay.tasks.training.runner import ModelRunner
@@ -119,6 +121,25 @@ def test_bfloat16_evaluates_only_deltas_above_its_rounding(monkeypatch, delta_no
     weights = runner.create_initial_weights(0)
     select_evaluation_backend(runner, weights, DATASET, delta_norm=delta_norm)
     assert runner.evaluation_backend.precision == expected
+
+
+def test_large_scales_do_not_exclude_bfloat16():
+    model = torch.nn.Sequential(torch.nn.Linear(8, 8), torch.nn.LayerNorm(8))
+    torch.nn.init.constant_(model[0].weight, 0.1)
+    torch.nn.init.constant_(model[1].weight, 1001.0)
+    weights = read_weights(model, create_manifest(model))
+    assert [is_bfloat16_sufficient(weights, norm) for norm in (1e-3, 1e-2)] == [False, True]
+    model[0].requires_grad_(False)
+    assert not is_bfloat16_sufficient(read_weights(model, create_manifest(model)), 1.0)
+
+
+def test_large_model_practices_on_few_examples(monkeypatch):
+    batch_sizes = set()
+    runner = create_runner(lambda losses: (batch_sizes.add(len(losses)), losses)[1])
+    monkeypatch.setattr(backend_selection, "_LARGE_MODEL_SIZE", 1)
+    monkeypatch.setattr(backend_selection, "_LARGE_MODEL_EXAMPLE_COUNT", 3)
+    assert select_by_durations(monkeypatch, runner, {BFLOAT16: 1}) == BFLOAT16
+    assert batch_sizes == {3}
 
 
 @pytest.mark.parametrize(

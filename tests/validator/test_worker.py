@@ -30,7 +30,10 @@ async def test_losses_of_two_backends_are_never_compared(tmp_path, monkeypatch):
     task = load_task("synthetic-images", TINY_TASK_OPTIONS)
     path = write_dataset(tmp_path / "secret.json", 0, 1024)
 
+    selected_norms = []
+
     def select_by_norm(runner, weights, dataset, delta_norm):
+        selected_norms.append(delta_norm)
         runner.evaluation_backend = Backend("cpu") if delta_norm > 1 else REFERENCE_BACKEND
 
     monkeypatch.setattr("mirelay.validator.worker.load_pinned_task", lambda *_: task)
@@ -39,11 +42,12 @@ async def test_losses_of_two_backends_are_never_compared(tmp_path, monkeypatch):
         worker = Worker(Mock(secret_data=path, thread_count=0), None, executor)
         await worker.load_secret(task.load_dataset(path).compute_fingerprint())
     head, forward_counts = worker.runner.create_initial_weights(0), []
-    for norm in (4, 2, 1):
+    for norm in (4, 2, 1e-4):
         worker.select_backend(head, Mock(euclidean_norm=norm))
         worker.checker.prepare_parent(head)
         forward_counts.append(worker.runner.forward_count)
     assert forward_counts == [64, 64, 128]
+    assert selected_norms == [4, 1e-4]  # A gate would wait for a selection.
 
 
 async def test_samples_depend_on_the_secret_examples_and_the_subject(tmp_path, monkeypatch):

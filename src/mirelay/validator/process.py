@@ -166,7 +166,6 @@ class _Validator:
         # The leader assigns turns once a validator polls, so the first poll waits for the replay.
         await self._prepare_gates(gates)
         review_worker.copy_backend(gate_worker)
-        steering.worker.copy_backend(gate_worker)
         _logger.info("Ready for jobs.")
         usage = UsageRecorder(self._directory)
         try:
@@ -283,6 +282,8 @@ class _Validator:
                     _logger.info("Switched to the secret dataset %s.", worker.secret_data_hash)
                     continue
                 if job is not None:
+                    if worker is self._steering_worker:
+                        worker.copy_backend(self._gate_worker)
                     await run_until_first_exit(
                         self._complete_job(runner, job),
                         self._renew_lease(job, kinds),

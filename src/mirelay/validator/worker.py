@@ -16,7 +16,11 @@ from torch.utils._pytree import tree_leaves
 from mirelay.protocol.network import TaskSpecification
 from mirelay.protocol.node_config import ValidatorConfig
 from mirelay.protocol.types import T
-from mirelay.tasks.compute.backend_selection import select_evaluation_backend
+from mirelay.tasks.compute.backend_selection import (
+    is_bfloat16_sufficient,
+    select_evaluation_backend,
+)
+from mirelay.tasks.compute.threads import limit_default_threads
 from mirelay.tasks.custom.pinning import load_pinned_task
 from mirelay.tasks.photos.preset_tasks import PhotoClassTask
 from mirelay.tasks.pretrained.task import PretrainedTask
@@ -44,6 +48,7 @@ class PausableRunner(ModelRunner):
         self._on_batch = on_batch
         self._may_run = may_run
         self.forward_count = 0
+        self.is_built_in = isinstance(task, PretrainedTask | PhotoClassTask)
 
     def compute_losses(
         self, weights: Weights, dataset: Dataset, indices: Indices, *, seed: int = 0
@@ -66,9 +71,8 @@ class PausableRunner(ModelRunner):
                 return function(model, batch)
 
         # Hooks can change a custom model's behavior: torch.func refuses them, for example.
-        is_hooked = isinstance(self.task, PretrainedTask | PhotoClassTask)
         batches = map(self._start_batch, batches)
-        return super().map_batches(weights, batches, run_batch if is_hooked else function)
+        return super().map_batches(weights, batches, run_batch if self.is_built_in else function)
 
     def _wait_to_run(self, value: T) -> T:
         self._may_run.wait()
@@ -117,7 +121,8 @@ class Worker:
         self.secret_data_hash: str | None = None
         self.step_count = 0  # Started batches and finished calls.
         self.pending_call_count = 0
-        self._delta_norm = 0.0  # For which the backend was selected.
+        self._delta_norm = 0.0  # For which `_is_bfloat16_sufficient` was determined.
+        self._is_bfloat16_sufficient: bool | None = None
         self._config = config
         self._task = task
         self._executor = executor
@@ -172,12 +177,16 @@ class Worker:
             self.may_run.set()
 
     def select_backend(self, weights: Weights, limits: GateLimits) -> None:
-        """Do nothing if the backend was selected for deltas of a similar size."""
+        """Time the backends only if the precision that the deltas need has changed."""
         low, high = sorted((delta_norm := limits.euclidean_norm, self._delta_norm))
         if high <= _MAX_NORM_RATIO * low:
             return
-        previous_backend, self._delta_norm = self.runner.evaluation_backend, delta_norm
-        select_evaluation_backend(self.runner, weights, self.secret_data, delta_norm=delta_norm)
+        previous_backend = self.runner.evaluation_backend
+        is_sufficient = is_bfloat16_sufficient(weights, delta_norm)
+        if is_sufficient != self._is_bfloat16_sufficient:
+            select_evaluation_backend(self.runner, weights, self.secret_data, delta_norm=delta_norm)
+        self._delta_norm, self._is_bfloat16_sufficient = delta_norm, is_sufficient
+        self._share_backend()
         if self.runner.evaluation_backend != previous_backend:
             self._reset_checker()  # The losses of two backends differ by more than a small delta.
 
@@ -185,6 +194,13 @@ class Worker:
         """Call it while no evaluation runs."""
         self.runner.evaluation_backend = other.runner.evaluation_backend
         self._delta_norm = other._delta_norm
+        self._is_bfloat16_sufficient = other._is_bfloat16_sufficient
+        self._share_backend()
+
+    def _share_backend(self) -> None:
+        """Train reference turns with the same prefix cache. A custom loss may lack the kernels."""
+        if self.runner.is_built_in:
+            self.runner.training_backend = self.runner.evaluation_backend
 
     def create_generator(self, *labels: str | int) -> np.random.Generator:
         """Equal `labels` give equal draws, which nobody can predict without the secret examples."""

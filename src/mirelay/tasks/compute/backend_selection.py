@@ -37,6 +37,8 @@ _ROUND_COUNT = 4
 _ROUND_TIMEOUT_S = 15.0  # A backend whose steps took this long in total is not timed again.
 _GRADIENT_SAMPLE_SIZE = 4096  # Per tensor.
 _ROUNDING_BLOCK_SIZE = 1 << 20
+# A few examples of a large model already saturate the kernels (journal/validator-scaling.md).
+_LARGE_MODEL_SIZE, _LARGE_MODEL_EXAMPLE_COUNT = 50_000_000, 8
 
 _DROPOUT_ARGUMENTS = {
     "scaled_dot_product_attention": (4, "dropout_p"),
@@ -64,10 +66,17 @@ def verify_training_backend(runner: ModelRunner, weights: Weights, dataset: Data
     if backend.precision == "float32":
         return
     exact_backend = Backend(backend.device)
-    practice = functools.partial(_practice_evaluation, runner, weights, dataset)
-    try:
+
+    def check_losses(example_count: int) -> None:
+        practice = functools.partial(_practice_evaluation, runner, weights, dataset, example_count)
         max_error = _MAX_TRAINING_ERRORS[backend.precision]
         _check_results(practice(backend)[1], practice(exact_backend)[1], max_error)
+
+    try:
+        try:
+            check_losses(_count_practice_examples(runner))
+        except TaskError:  # A few examples can all have a tiny loss, with a large relative error.
+            check_losses(runner.task.recipe.batch_size)
     except Exception as error:  # noqa: BLE001 - A task's code can raise anything.
         runner.training_backend = exact_backend
         _logger.info("Training on %s instead of %s, because %s", exact_backend, backend, error)
@@ -83,17 +92,34 @@ def select_evaluation_backend(
     bfloat16 would hide a delta that is much smaller than its rounding of `weights`, so the default
     selects float32. Never compare results of two backends.
     """
-    candidates = _list_candidates(delta_norm > _MIN_DELTA_RATIO * _compute_rounding_norm(weights))
-    practice = functools.partial(_practice_evaluation, runner, weights, dataset)
+    candidates = _list_candidates(is_bfloat16_sufficient(weights, delta_norm))
+    example_count = runner.task.recipe.batch_size
+    practice = functools.partial(_practice_evaluation, runner, weights, dataset, example_count)
     runner.evaluation_backend = _select_backend(
         candidates, _exclude_cache_misses(runner, practice), _MAX_EVALUATION_ERRORS
     )
     _logger.info("Evaluating on %s", runner.evaluation_backend)
 
 
+def is_bfloat16_sufficient(weights: Weights, delta_norm: float) -> bool:
+    """Compare `delta_norm` with the rounding errors of the matrices, if any are trained.
+
+    Autocast keeps scales in float32, and a bias is no coarser than the sum that it is added to.
+    """
+    values = weights.get_tensors()
+    tensors = [values[name] for name in weights.manifest.parameter_slices]
+    matrices = [tensor for tensor in tensors if tensor.squeeze().ndim > 1] or tensors
+    errors = (
+        float(block.dist(block.bfloat16().float()))
+        for matrix in matrices
+        for block in from_dlpack(matrix).flatten().split(_ROUNDING_BLOCK_SIZE)  # type: ignore[no-untyped-call]
+    )
+    return delta_norm > _MIN_DELTA_RATIO * math.hypot(*errors)
+
+
 def compute_practice_loss(runner: ModelRunner, weights: Weights, dataset: Dataset) -> float:
     """Return the mean loss on the examples on which `select_evaluation_backend` compares."""
-    indices = _list_practice_indices(runner, dataset)
+    indices = _list_practice_indices(dataset, runner.task.recipe.batch_size)
     return float(runner.compute_losses(weights, dataset, indices).mean())
 
 
@@ -129,11 +155,6 @@ def _list_candidates(is_bfloat16_allowed: bool) -> list[Backend]:
             if device != "cpu" or _has_fast_bfloat16()
         ]
     return candidates
-
-
-def _compute_rounding_norm(weights: Weights) -> float:
-    blocks = from_dlpack(weights.parameters).split(_ROUNDING_BLOCK_SIZE)  # type: ignore[no-untyped-call]
-    return math.hypot(*(float(block.dist(block.bfloat16().float())) for block in blocks))
 
 
 def _exclude_cache_misses(runner: ModelRunner, practice: _Practice) -> _Practice:
@@ -188,7 +209,7 @@ def _has_fast_bfloat16() -> bool:
 def _practice_training(
     runner: ModelRunner, weights: Weights, dataset: Dataset, backend: Backend
 ) -> tuple[float, Sequence[Tensor]]:
-    indices = _list_practice_indices(runner, dataset)
+    indices = _list_practice_indices(dataset, _count_practice_examples(runner))
     compute_training_losses = runner.create_training_loss(dataset, indices)
     losses: list[Tensor] = []
     gradients: dict[int, Tensor] = {}
@@ -204,6 +225,7 @@ def _practice_training(
         dataset,
         indices,
         seed=0,
+        batch_size=len(indices),
         compute_losses=record_losses,
         create_optimizer=lambda model: _GradientSampler(model, gradients),
     ) as session:
@@ -216,17 +238,23 @@ def _practice_training(
 
 
 def _practice_evaluation(
-    runner: ModelRunner, weights: Weights, dataset: Dataset, backend: Backend
+    runner: ModelRunner, weights: Weights, dataset: Dataset, example_count: int, backend: Backend
 ) -> tuple[float, Sequence[Tensor]]:
     runner.evaluation_backend = backend
-    batch = dataset.load_batch(_list_practice_indices(runner, dataset))
+    batch = dataset.load_batch(_list_practice_indices(dataset, example_count))
     start_time = time.perf_counter()
     losses = runner.compute_batch_losses(weights, [batch], seed=0)
     return time.perf_counter() - start_time, [torch.from_numpy(losses)]
 
 
-def _list_practice_indices(runner: ModelRunner, dataset: Dataset) -> Indices:
-    return np.linspace(0, len(dataset) - 1, runner.task.recipe.batch_size).astype(np.int64)
+def _count_practice_examples(runner: ModelRunner) -> int:
+    batch_size = runner.task.recipe.batch_size
+    is_large = sum(spec.element_count for spec in runner.manifest.tensors) >= _LARGE_MODEL_SIZE
+    return min(batch_size, _LARGE_MODEL_EXAMPLE_COUNT) if is_large else batch_size
+
+
+def _list_practice_indices(dataset: Dataset, example_count: int) -> Indices:
+    return np.linspace(0, len(dataset) - 1, example_count).astype(np.int64)
 
 
 class _DropoutSuppression(TorchFunctionMode):
