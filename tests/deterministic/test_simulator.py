@@ -76,7 +76,7 @@ def test_random_fault_schedules_keep_every_promise():
     runs += [(seed, {"fault_name": "slow_link"}) for seed in range(40)]
     runs += [(seed, {"fault_name": "validator_outage"}) for seed in range(10)]
     runs += [(seed, {"schedule": "repeated_refusals"}) for seed in range(3)]
-    runs += [(seed, {"schedule": "frequent_undos"}) for seed in range(12)]
+    runs += [(seed, {"schedule": "frequent_undos"}) for seed in range(48)]
     for seed, options in runs:
         result = run_seed(seed, **options)
         assert result.violation_kind is None, f"{seed=}, {options=}: {result.description}"

@@ -139,3 +139,17 @@ def test_views_depend_only_on_the_photo():
     image = torch.randint(256, (1, 32, 32, 3), generator=generator, dtype=torch.uint8)
     views = select_views(image.expand(32, -1, -1, -1), 2, generator, is_strong=True).unique(dim=0)
     assert sorted(view.equal(image[0]) for view in views) == [False, True]
+
+
+def test_directory_keeps_intact_entries_of_one_dataset(tmp_path):
+    def count_computed_rows(dataset_hash):
+        cached = CachedModel()
+        cached.cache.open_directory(tmp_path / "cache", dataset_hash)
+        count, is_correct = cached.run_model(INPUTS)
+        cached.cache.clear_entries()
+        assert is_correct
+        return count
+
+    assert [count_computed_rows(name) for name in "aaba"] == [6, 0, 6, 6]
+    (tmp_path / "cache" / "a.sqlite").write_bytes(b"damaged" * 1000)
+    assert [count_computed_rows("a") for _ in range(2)] == [6, 0]

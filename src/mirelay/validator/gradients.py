@@ -14,8 +14,7 @@ from mirelay.validator.versions import VersionReader
 from mirelay.validator.worker import Worker
 
 _MAX_GRADIENT_COUNT = 2  # Audits lag behind the gate.
-_MAX_INTERVAL_COUNT = 4  # The age at which a gradient is no longer used.
-_EARLY_VERSION_COUNT = 32  # The gradient changes fastest in these.
+_MAX_INTERVAL_COUNT = 3  # The age at which a gradient is no longer used.
 
 
 class _Entry(NamedTuple):
@@ -46,14 +45,10 @@ class GradientCache:
 
     async def prepare_gates(self, worker: Worker, version: int, is_gating: bool) -> None:
         """Refresh the gates' gradient. Any validator may get the first gate."""
-        is_early = version < _EARLY_VERSION_COUNT
         # Frequent refreshes can fall behind, and audits must not add further ones then.
-        self._audit_interval_count = 2 if is_gating and is_early else 1
-        if is_gating:
-            is_due = await self.find_gradient(worker, version, 1 if is_early else 2) is None
-        else:
-            is_due = all(item.secret_data_hash != worker.secret_data_hash for item in self._entries)
-        if is_due:
+        self._audit_interval_count = 2 if is_gating else 1
+        hashes = {entry.secret_data_hash for entry in self._entries}
+        if is_gating or worker.secret_data_hash not in hashes:
             await self.refresh_gradient(worker, version)
 
     async def get_audit_gradient(self, worker: Worker, version: int) -> SecretGradient:
