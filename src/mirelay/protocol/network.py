@@ -140,7 +140,7 @@ class HubFile(Message, frozen=True):
 
 
 class FrozenBlob(Message, frozen=True):
-    """A file with frozen tensors (docs/weights.md#frozen-blobs)."""
+    """A file with frozen tensors (docs/formats.md#frozen-blobs)."""
 
     blob: BlobReference
     tensors: tuple[tuple[Natural, Natural, str], ...]  # Manifest index, byte offset and dtype.
