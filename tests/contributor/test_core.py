@@ -270,3 +270,19 @@ def test_frozen_layers_are_computed_between_the_draw_and_the_turn():
     assert device.core.create_presence("device", 3).weights_hash == "hash"
     device.receive_head(1)
     assert device.find_effect(effects.FillCache) is None
+
+
+@pytest.mark.parametrize(("step_ms", "is_split"), [(1000, True), (100, False)])
+def test_ready_member_runs_most_of_a_long_last_step_before_its_slot(step_ms, is_split):
+    device = Device(max_step_count=18, can_split_step=True, step_ms=step_ms)
+    device.follow_version()
+    assert (device.find_effect(effects.RunPartialStep) is not None) == is_split
+    if is_split:
+        device.follow_version(1)
+        assert device.find_effect(effects.RebaseSession) is None
+        device.finish_effect(effects.RunPartialStep)
+    device.follow_version(2)
+    assert device.find_effect(effects.RunPartialStep) is None
+    device.follow_version(3, SlotState.PREPARE)
+    assert device.step_versions == [0] * 17 + [3]
+    assert device.find_effect(effects.EncodeResult)

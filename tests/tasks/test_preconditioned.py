@@ -79,6 +79,26 @@ def test_turn_reads_each_example_once_in_equal_batches(example_count):
     assert np.ptp([len(batch) for batch in batches]) <= 1
 
 
+@pytest.mark.parametrize(
+    ("example_count", "expected_sizes"), [(96, [32, 32, 24, 8]), (5, [3, 2]), (3, [3])]
+)
+def test_split_step_has_the_result_of_a_whole_one(example_count, expected_sizes):
+    network, indices = Network(batch_size=32), np.arange(example_count)
+    expected = network.train_turn(indices)
+    arguments = network.runner, network.recipe, network.weights, DATASET, indices
+    with (
+        start_recipe_session(*arguments, seed=0, metric=network.metric) as session,
+        mock.patch.object(DATASET, "load_batch", wraps=DATASET.load_batch) as load_batch,
+    ):
+        for _ in range(network.recipe.count_max_steps(example_count) - 1):
+            run_recipe_step(session, network.recipe, 0)
+        session.run_partial_step()
+        run_recipe_step(session, network.recipe, 0)
+        actual = session.get_live_weights()
+    assert [len(call.args[0]) for call in load_batch.call_args_list] == expected_sizes
+    np.testing.assert_allclose(actual.parameters, expected.parameters, atol=1e-5)
+
+
 def test_interrupted_turn_keeps_its_accumulated_gradient():
     network = Network()
     arguments = network.runner, network.recipe, network.weights, DATASET, np.arange(128)

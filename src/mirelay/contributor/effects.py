@@ -73,6 +73,10 @@ class RunStep(TurnEffect):
     pass
 
 
+class RunPartialStep(TurnEffect):
+    """Accumulate the gradient of most of the next step's batch. The weights do not change."""
+
+
 class RebaseSession(TurnEffect):
     """Move the session to the held version."""
 

@@ -152,6 +152,10 @@ class Contributor(Worker):
         await self.reject_excluded_examples()
         await self.run_computation(self.trainer.run_step)
 
+    async def run_partial_step(self) -> None:
+        await self.reject_excluded_examples()
+        await self.run_computation(self.trainer.session.run_partial_step)
+
     async def rebase_session(self) -> None:
         head, self.upload_progress = self.head_tracker.head, None
         await self.run_computation(lambda: self.trainer.rebase_session(head))
@@ -215,6 +219,7 @@ class Contributor(Worker):
             effects.LoadResult: lambda: self._load_result(effect.turn),
             effects.StartSession: lambda: self.start_session(effect.turn),
             effects.RunStep: self.run_step,
+            effects.RunPartialStep: self.run_partial_step,
             effects.RebaseSession: self.rebase_session,
             effects.EncodeResult: lambda: self.encode_result(effect.turn, effect.byte_share),
             effects.CheckResult: lambda: self._check_and_save(effect.turn, effect.result),

@@ -11,6 +11,7 @@ MAX_UPLOAD_SHARE = 1 / 2  # For the smallest segment, on the slowest supported u
 _UPLOAD_END_SHARE = 0.85  # The rest is for the submission, and for errors of the estimates.
 _MIN_UPLOAD_SHARE = 1 / 4  # Up to here, more bytes gain more than the chain loses by waiting.
 _MAX_OPTIONAL_STEP_SHARE = 1 / 4
+_MIN_SPLIT_STEP_MS = 200  # A shorter step gains too little from a smaller batch.
 
 
 def count_min_turn_bytes(byte_count: int, fixed_byte_count: int) -> float:
@@ -27,6 +28,7 @@ class TurnBudget:
     slot_ms: int = 1
     max_step_count: int = 1
     required_step_count: int = 1  # Fewer would publish a delta of too few private examples.
+    can_split_step: bool = False  # Whether the optimizer accumulates gradients.
     byte_count: int = 1
     fixed_byte_count: int = 0  # Of `byte_count`: the header, the buffers and the dense chunks.
     startup_ms: float = 0  # The scan of the data, the start of the session and the required steps.
@@ -44,6 +46,7 @@ class Pacer:
         self.budget = budget
         self.step_count = 0
         self.step_ms = budget.step_ms
+        self._partial_step_ms: float | None = None  # Of the step that has yet to be completed.
 
     @property
     def remaining_step_count(self) -> int:
@@ -63,7 +66,17 @@ class Pacer:
         is_short = self.step_ms <= _MAX_OPTIONAL_STEP_SHARE * self.budget.slot_ms
         return self.remaining_step_count > 1 and is_short
 
+    @property
+    def should_split_step(self) -> bool:
+        """Most of the last batch can run before the slot (journal/split-step.md)."""
+        is_possible = self.budget.can_split_step and self._partial_step_ms is None
+        return is_possible and self.step_count > 0 and self.step_ms >= _MIN_SPLIT_STEP_MS
+
+    def record_partial_step(self, duration_ms: float) -> None:
+        self._partial_step_ms = duration_ms
+
     def record_step(self, duration_ms: float) -> None:
+        duration_ms, self._partial_step_ms = duration_ms + (self._partial_step_ms or 0), None
         self.step_count += 1
         self.step_ms += _STEP_SMOOTHING * (duration_ms - self.step_ms)
 

@@ -229,6 +229,7 @@ class Trainer:
             slot_ms=terms.parameters.slot_ms,
             max_step_count=step_count,
             required_step_count=required_step_count,
+            can_split_step=self.recipe.is_preconditioned and self.recipe.epsilon is None,
             byte_count=get_turn_byte_budget(self.runner.manifest, self._bits_per_parameter),
             fixed_byte_count=get_minimum_segment_size(self.runner.manifest),
         )

@@ -22,6 +22,7 @@ _UPLOAD_LOST_CODES = (ErrorCode.SEGMENT_MISSING, ErrorCode.HASH_MISMATCH)
 _OVERTAKEN_CODES = (ErrorCode.STALE_PARENT, ErrorCode.SLOT_UNAVAILABLE)
 _RETRY_DELAY_MS = 100
 _MAX_UNFINISHED_PROGRESS = 0.99  # 1 asks the leader for a slot.
+_STEP_EFFECTS = (effects.RunStep, effects.RunPartialStep)
 _VERSION_READERS = (
     effects.StartSession,
     effects.RebaseSession,
@@ -134,6 +135,8 @@ class TurnMachine:
             case effects.RunStep() if self.pacer:
                 self.pacer.record_step(now_ms - self._step_start_ms)
                 self._trained_version = self._base_version
+            case effects.RunPartialStep() if self.pacer:
+                self.pacer.record_partial_step(now_ms - self._step_start_ms)
             case effects.EncodeResult() if self.phase is Phase.ENCODING:
                 self._result, self.phase = result, Phase.DELIVERING
             case effects.CheckResult() if self.phase is Phase.DELIVERING:
@@ -166,7 +169,7 @@ class TurnMachine:
         match self.phase:
             case Phase.LOADING:
                 start_effect(effects.LoadResult(turn))
-            case Phase.TRAINING if not self._running.has_effect(effects.RunStep, *_VERSION_READERS):
+            case Phase.TRAINING if not self._running.has_effect(*_STEP_EFFECTS, *_VERSION_READERS):
                 if usable_version not in (None, self._base_version):
                     self._base_version = usable_version
                     effect_type = effects.RebaseSession if self.pacer else effects.StartSession
@@ -184,6 +187,9 @@ class TurnMachine:
             should_train = True
         elif self.slot is SlotState.NONE:
             should_train = pacer.should_train_while_ready and not self._is_stopping
+            if pacer.should_split_step and not (should_train or self._is_stopping):
+                self._step_start_ms = now_ms
+                self._running.start_effect(effects.RunPartialStep(self.turn))
         elif self._base_version != head_version:
             should_train = False
         else:

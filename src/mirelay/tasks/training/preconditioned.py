@@ -40,11 +40,13 @@ class PreconditionedOptimizer(Optimizer):
         self._backend, self._dtype = backend, getattr(torch, backend.precision)
         self._remaining_step_count, self._loss_sum = steps_per_update, 0.0
 
-    def add_batch(self, mean_loss: float) -> None:
-        """Call this after the backward pass of `mean_loss`."""
+    def add_batch(self, mean_loss: float, *, is_partial: bool = False) -> None:
+        """Call this after the backward pass of `mean_loss`. A partial batch completes no step."""
         if mean_loss < 0:
             raise TaskError(f"a batch has {mean_loss=:g}; a negative loss needs optimizer='adamw'")
         self._loss_sum += mean_loss
+        if is_partial:
+            return
         self._remaining_step_count -= 1
         if self._remaining_step_count < 0.5:
             self._remaining_step_count += self._steps_per_update

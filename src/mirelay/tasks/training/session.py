@@ -39,6 +39,9 @@ _MAX_EARLY_UPDATE_COUNT = 16  # Each call of the optimizer iterates over all par
 # For a smaller model, time is scarcer than memory.
 _MIN_RECOMPUTING_PARAMETER_COUNT = 1 << 26
 
+_REMAINDER_DIVISOR = 4  # A split step leaves a quarter of its batch for its second part.
+_MIN_REMAINDER_COUNT = 2  # Batch statistics need two examples.
+
 # Past either limit within one step, the weights or most of the data cause the non-finite losses.
 _MAX_BATCH_ATTEMPT_COUNT = 16
 _MAX_CONSECUTIVE_NON_FINITE_COUNT = 16
@@ -74,6 +77,9 @@ class TrainingSession:
         self.step_count = 0
         self._read_count = 0
         self._batch_loss = 0.0
+        self._batch_share = 1.0  # Of the step's examples.
+        self._is_partial = False
+        self._remainder: tuple[int, float] | None = None  # Of a split step: its size and share.
         self._skipped_indices: set[int] = set()
         self._requires_finite_losses = True
         self._dataset, self._indices, self._batch_size = dataset, indices, batch_size
@@ -129,17 +135,22 @@ class TrainingSession:
         for group, peak_rate in zip(optimizer.param_groups, self._peak_rates, strict=True):
             group["lr"] = peak_rate * rate_factor
         self.step_count += 1
-        count = self._batch_size
-        if isinstance(optimizer, PreconditionedOptimizer):  # Equal batches read each example once.
-            unread_count = len(self._unread_indices) or len(self._indices)
-            count = math.ceil(unread_count / math.ceil(unread_count / count))
-        indices = self._take_indices(count)
-        if not self._train_finite_batch(indices):
-            self._requires_finite_losses = False
-            self._train_batch(indices)
-        torch.get_device_module(self._backend.device).synchronize()  # Callers time the step.
+        remainder, self._remainder = self._remainder, None
+        self._train_examples(*remainder or (self._count_batch_examples(), 1.0), is_partial=False)
         if self._is_saving_memory and self.step_count == 1:
             release_freed_memory()  # The new optimizer state has fragmented the heap.
+
+    def run_partial_step(self) -> None:
+        """Accumulate the gradient of most of the next batch, so that the next `run_step` is short.
+
+        It needs a `PreconditionedOptimizer`, and does not change the result of that step.
+        """
+        count = self._count_batch_examples()
+        remaining_count = max(count // _REMAINDER_DIVISOR, _MIN_REMAINDER_COUNT)
+        if self._remainder is None and count >= 2 * remaining_count:
+            share = remaining_count / count
+            self._train_examples(count - remaining_count, 1 - share, is_partial=True)
+            self._remainder = remaining_count, share
 
     def rebase(self, old: Weights, new: Weights, alpha: float) -> None:
         """Set the parameters to `new + alpha * (parameters - old)`, and take the buffers of `new`.
@@ -172,6 +183,21 @@ class TrainingSession:
         """Free the optimizer state. Weights that the session has returned stay valid."""
         self._state = None
         self._resources.close()
+
+    def _count_batch_examples(self) -> int:
+        if not isinstance(self._get_state()[1], PreconditionedOptimizer):
+            return self._batch_size
+        unread_count = len(self._unread_indices) or len(self._indices)
+        # Equal batches read each example once.
+        return math.ceil(unread_count / math.ceil(unread_count / self._batch_size))
+
+    def _train_examples(self, count: int, batch_share: float, *, is_partial: bool) -> None:
+        self._batch_share, self._is_partial = batch_share, is_partial
+        indices = self._take_indices(count)
+        if not self._train_finite_batch(indices):
+            self._requires_finite_losses = False
+            self._train_batch(indices)
+        torch.get_device_module(self._backend.device).synchronize()  # Callers time the step.
 
     def _train_finite_batch(self, indices: Indices) -> bool:
         """Return False, with unchanged weights, if replacing examples yields no finite batch."""
@@ -216,7 +242,7 @@ class TrainingSession:
                             compute_losses, optimizer, self._early_parameters, self._min_group_size
                         )
                     if isinstance(optimizer, PreconditionedOptimizer):
-                        optimizer.add_batch(self._batch_loss)
+                        optimizer.add_batch(self._batch_loss, is_partial=self._is_partial)
                     else:
                         apply_gradients(optimizer)
                     return is_finite
@@ -242,6 +268,8 @@ class TrainingSession:
         recomputation = recompute_cheap_tensors() if self._is_saving_memory else nullcontext()
         with self._backend.use_precision(), recomputation:
             losses = self._compute_losses(self._model, batch, self._generator)
+        if self._batch_share != 1:
+            losses = self._batch_share * losses
         # `Tensor.isfinite` would be an unrecorded read, which disables early updates.
         is_finite = np.isfinite(values := losses.tolist())
         self._batch_loss = sum(values) / len(values)
@@ -253,6 +281,7 @@ class TrainingSession:
         weights, optimizer = self._get_state()
         if isinstance(optimizer, PreconditionedOptimizer):
             optimizer.step()
+            self._remainder = None  # It is too small for an update of its own.
         return weights
 
     def _get_state(self) -> tuple[Weights, Optimizer]:
