@@ -3,7 +3,7 @@
 import pytest
 from click import ClickException
 
-from mirelay.cli.sessions import ReceiptPrinter
+from mirelay.cli.receipt_printer import ReceiptPrinter
 from mirelay.protocol.reasons import Reason
 from mirelay.protocol.records import Outcome, Settlement, Suspicion, Turn, TurnState
 

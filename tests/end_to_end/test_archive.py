@@ -15,7 +15,7 @@ from mirelay.client.mirrors import get_blob_key
 from mirelay.client.transfers import describe_blob
 from mirelay.ledger import lineage
 from mirelay.ledger.rules import archives
-from mirelay.operator.recovery import backup
+from mirelay.operator.recovery import backup_log
 from mirelay.operator.recovery.backup import create_backup, restore_backup, verify_backup
 from mirelay.operator.stores import archiving
 from mirelay.operator.stores.archiving import archive_versions
@@ -260,11 +260,11 @@ async def test_segments_stay_until_the_checkpoint_is_verified(network, tmp_path,
     await wait_for_files(network, 0, (4, 5), checkpoints=(4,))
 
     # A backup that copied the log before the deletions starts again.
-    log_paths, backup_log = [DataDirectory(tmp_path / "old").log_path], backup.backup_log
+    log_paths, copy_log = [DataDirectory(tmp_path / "old").log_path], backup_log.backup_log
     monkeypatch.setattr(
-        backup,
+        backup_log,
         "backup_log",
-        lambda source, target: backup_log(log_paths.pop() if log_paths else source, target),
+        lambda source, target: copy_log(log_paths.pop() if log_paths else source, target),
     )
     genesis = await network.client.get_genesis()
     assert create_backup(config, tmp_path / "new").blob_count == len(genesis.blobs) + 2

@@ -7,12 +7,8 @@ from functools import partial
 import pytest
 
 from mirelay.client.mirrors import MirrorError
-from mirelay.operator.recovery.backup import (
-    BackupError,
-    create_backup,
-    restore_backup,
-    verify_backup,
-)
+from mirelay.operator.recovery.backup import create_backup, restore_backup, verify_backup
+from mirelay.operator.recovery.backup_files import BackupError
 from mirelay.operator.stores.archiving import archive_versions
 from mirelay.protocol.api import RecoveryState
 from mirelay.protocol.commands import RevertVersion

@@ -10,12 +10,8 @@ from aiohttp.test_utils import TestServer
 
 from mirelay.client.exports import export_model
 from mirelay.client.synchronizer import WeightsSynchronizer
-from mirelay.operator.recovery.backup import (
-    BackupError,
-    create_backup,
-    restore_backup,
-    verify_backup,
-)
+from mirelay.operator.recovery.backup import create_backup, restore_backup, verify_backup
+from mirelay.operator.recovery.backup_files import BackupError
 from mirelay.operator.stores.archive_copier import ArchiveCopier
 from mirelay.operator.stores.object_store import ObjectStore
 from mirelay.operator.stores.publishing import Publisher

@@ -14,11 +14,8 @@ from mirelay.contributor.account import fetch_account_status, join_network
 from mirelay.contributor.state import StateDirectory
 from mirelay.operator.administration import Operator
 from mirelay.operator.recovery import replacement
-from mirelay.operator.recovery.replacement import (
-    ReplacementError,
-    replace_replica,
-    replace_validator,
-)
+from mirelay.operator.recovery.replacement import replace_replica, replace_validator
+from mirelay.operator.recovery.replacement_plan import ReplacementError
 from mirelay.protocol import commands, events
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.errors import ErrorCode, RequestError

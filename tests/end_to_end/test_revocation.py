@@ -22,7 +22,8 @@ from mirelay.operator.configuration.layout import RESTORE_MARKER_FILE
 from mirelay.operator.monitoring.diagnosis import list_findings
 from mirelay.operator.monitoring.health import fetch_network_health
 from mirelay.operator.payments.payouts import export_payouts
-from mirelay.operator.recovery.replacement import ReplacementError, replace_replica
+from mirelay.operator.recovery.replacement import replace_replica
+from mirelay.operator.recovery.replacement_plan import ReplacementError
 from mirelay.protocol import rules_versions
 from mirelay.protocol.commands import ActivateRules
 from mirelay.protocol.config_files import load_config

@@ -15,12 +15,8 @@ from mirelay.consensus.log import HardState, LogWrite
 from mirelay.consensus.log_files import read_log
 from mirelay.consensus.log_store import SqliteLogStore
 from mirelay.consensus.messages import Entry, Rejoin
-from mirelay.operator.recovery.backup import (
-    BackupError,
-    create_backup,
-    restore_backup,
-    verify_backup,
-)
+from mirelay.operator.recovery.backup import create_backup, restore_backup, verify_backup
+from mirelay.operator.recovery.backup_files import BackupError
 from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Role

@@ -11,7 +11,8 @@ from mirelay.operator.administration import Operator
 from mirelay.operator.configuration.specification import ReplicaSpecification
 from mirelay.operator.genesis.creation import initialize_network
 from mirelay.operator.genesis.directories import write_network
-from mirelay.operator.recovery.backup import BackupError, create_backup
+from mirelay.operator.recovery.backup import create_backup
+from mirelay.operator.recovery.backup_files import BackupError
 from mirelay.protocol.commands import VOUCHER_DECODER
 from mirelay.protocol.config_files import ConfigError, load_config
 from mirelay.protocol.network import Role

@@ -5,7 +5,7 @@ import pytest
 import torch
 from msgspec.structs import replace
 
-from mirelay.cli.sessions import MAX_CONSECUTIVE_REFUSAL_COUNT
+from mirelay.cli.receipt_printer import MAX_CONSECUTIVE_REFUSAL_COUNT
 from mirelay.tasks.custom.format1_task import wrap_format1_task
 from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.findings import Finding, ReasonCode

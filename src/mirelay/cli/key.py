@@ -79,7 +79,7 @@ def restore_key(file: BinaryIO, directory: StateDirectory, as_json: bool) -> Non
         lines.append(f"The damaged key file is kept as {damaged_path}.")
     if not directory.used_examples_path.exists():
         lines.append(
-            "A turn on examples that an earlier turn used risks the deposit. Contribute new data, "
+            "A turn on examples that an earlier turn used earns nothing. Contribute new data, "
             f"or copy the old machine's record of them to {directory.used_examples_path}."
         )
     result = {"account_id": signing_key.public_key, "damaged_key_path": damaged_path}

@@ -15,7 +15,8 @@ from typing import NoReturn
 import click
 
 from mirelay.cli.common import report_expected_errors, run_command
-from mirelay.cli.sessions import ReceiptPrinter, Session, create_limits
+from mirelay.cli.receipt_printer import ReceiptPrinter
+from mirelay.cli.sessions import Session, create_limits
 from mirelay.client.concurrency import run_until_first_exit
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient

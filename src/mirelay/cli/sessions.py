@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import itertools
 import math
 from collections.abc import Callable, Coroutine
 from pathlib import Path
@@ -13,11 +12,12 @@ import msgspec
 
 from mirelay.cli.activities import CheckActivity, ContributorActivity
 from mirelay.cli.common import run_command
-from mirelay.cli.contributor_text import format_turn, wrap_text
+from mirelay.cli.contributor_text import wrap_text
 from mirelay.cli.data_selection import confirm_selection
 from mirelay.cli.indexing import index_with_progress
 from mirelay.cli.privacy_text import list_privacy_notices
 from mirelay.cli.progress import ActivityDisplay
+from mirelay.cli.receipt_printer import ReceiptPrinter
 from mirelay.cli.terminal import convert_output_errors, restrict_suspension
 from mirelay.client.base_client import DEFAULT_TIMEOUT_S
 from mirelay.client.concurrency import run_until_first_exit
@@ -49,12 +49,9 @@ from mirelay.contributor.terms import (
 from mirelay.contributor.work import MIN_EXAMPLE_COUNT, InsufficientDataError, WorkOptions
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import TaskSpecification
-from mirelay.protocol.records import Outcome, Turn, TurnState
+from mirelay.protocol.records import TurnState
 from mirelay.tasks.compute.heap import use_single_arena
 
-# Unsuitable data or hardware fails every turn, so an unattended run stops.
-MAX_CONSECUTIVE_LOSS_COUNT = 3
-MAX_CONSECUTIVE_REFUSAL_COUNT = 12  # It includes dropouts and inconclusive refusals.
 _CONFIRMATION_TIMEOUT_S = 1.5
 
 
@@ -260,42 +257,3 @@ class Session:
 
 async def _fetch_requirements(client: NetworkClient) -> Requirements:
     return Requirements(await client.get_genesis(), await client.get_parameters())
-
-
-class ReceiptPrinter:
-    """Prints each receipt, and ends the run after consecutive unsuccessful turns."""
-
-    def __init__(self, as_json: bool, print_text: Callable[[str], None] = click.echo) -> None:
-        self.has_accepted_turn = False
-        self._as_json = as_json
-        self._print_text = print_text
-        self._losses: dict[int, bool] = {}  # By turn id. A voided turn has no entry.
-        self._failures: dict[int, bool] = {}  # Likewise.
-
-    def __call__(self, turn: Turn) -> None:
-        self._print_text(
-            msgspec.json.encode(turn).decode()
-            if self._as_json
-            else format_turn(turn, turn.accepted_ms)
-        )
-        self.has_accepted_turn |= turn.version is not None
-        is_refused = turn.refusal is not None
-        if (is_refused and not turn.is_inconclusive) or (
-            turn.settlement and turn.settlement.forfeited
-        ):
-            self._losses[turn.turn_id] = True
-        elif turn.version is not None:
-            self._losses[turn.turn_id] = False
-        is_voided = turn.settlement is not None and turn.settlement.outcome is Outcome.VOIDED
-        if not is_voided:
-            self._failures[turn.turn_id] = turn.version is None
-        for flags, max_count in (
-            (self._losses, MAX_CONSECUTIVE_LOSS_COUNT),
-            (self._failures, MAX_CONSECUTIVE_REFUSAL_COUNT),
-        ):
-            runs = itertools.groupby(flags[turn_id] for turn_id in sorted(flags))
-            if (count := max((sum(run) for _, run in runs), default=0)) >= max_count:
-                raise click.ClickException(
-                    f"Stopping after {count} consecutive turns that failed. "
-                    "Run `mirelay check DATA` to find the cause."
-                )

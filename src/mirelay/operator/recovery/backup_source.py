@@ -8,12 +8,8 @@ from typing import cast
 from mirelay.client.confirmed_reads import LEADER_CHANGE_TIMEOUT_S, confirm_current_view
 from mirelay.client.errors import HistoryDivergedError, NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
-from mirelay.operator.recovery.backup import (
-    BackupError,
-    BackupSummary,
-    create_backup,
-    read_entry_hash,
-)
+from mirelay.operator.recovery.backup import BackupSummary, create_backup, read_entry_hash
+from mirelay.operator.recovery.backup_files import BackupError
 from mirelay.protocol.checkpoints import LedgerPosition
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.node_config import ReplicaConfig

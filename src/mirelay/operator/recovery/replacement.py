@@ -11,7 +11,6 @@ from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterable, Mapping
 from contextlib import asynccontextmanager
 from pathlib import Path
-from typing import Literal
 from urllib.parse import urlsplit
 
 import msgspec
@@ -23,67 +22,27 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.client.task_files import fetch_task
 from mirelay.operator.administration import Operator
 from mirelay.operator.configuration import layout as names
-from mirelay.operator.configuration.node_files import PRIVATE_FILE_MODE, NodeWriter
+from mirelay.operator.configuration.node_files import NodeWriter
 from mirelay.operator.configuration.specification import (
     ReplicaSpecification,
     check_distinct_ports,
     check_host_encoding,
 )
 from mirelay.operator.monitoring.health import fetch_replica_health, get_majority_count
+from mirelay.operator.recovery.replacement_plan import PlanFile, ReplacementError, ReplacementPlan
 from mirelay.operator.threads import run_cancellable_thread
 from mirelay.protocol.api import NetworkStatus, ReplicaStatus
 from mirelay.protocol.commands import ReplaceMember
 from mirelay.protocol.network import Member, Role
 from mirelay.protocol.node_config import Peer
 from mirelay.protocol.signing import SigningKey
-from mirelay.protocol.types import Hash, Message
 from mirelay.storage.directories import create_temporary_directory, stage_directory
-from mirelay.storage.files import fsync_directory, lock_directory, write_file_atomically
+from mirelay.storage.files import fsync_directory, lock_directory
 from mirelay.storage.keys import load_key
 
 # Longer than an election, which is in progress if the old replica has just failed as the leader.
 MAJORITY_TIMEOUT_S = 5.0
 _POLL_INTERVAL_S = 0.2
-
-
-class ReplacementError(ValueError):
-    """A replacement that is unsafe, or that conflicts with the ledger or with an earlier one."""
-
-
-class _Plan(Message, frozen=True, kw_only=True):
-    """The content of the file that records an unfinished replacement."""
-
-    format_version: Literal[1] = 1
-    member: Member
-    seed: Hash
-    address: ReplicaSpecification | None
-    replicas: tuple[Member, ...] = ()  # The peers in the successor's configuration.
-    cold_start_index: int = 0
-    is_delivered: bool = True  # Whether an output directory may have had the key.
-
-    @property
-    def key(self) -> SigningKey:
-        return SigningKey(bytes.fromhex(self.seed))
-
-    def has_key_in(self, directory: Path) -> bool:
-        key_path = directory / names.SIGNING_KEY_FILE
-        return key_path.exists() and load_key(key_path).seed == self.key.seed
-
-
-class _PlanFile:
-    def __init__(self, operator: Operator, role: Role, index: int) -> None:
-        self.path = operator.directory / f"replacement-{role}-{index}.json"
-
-    def load_plan(self) -> _Plan | None:
-        try:
-            return msgspec.json.decode(self.path.read_bytes(), type=_Plan)
-        except FileNotFoundError:
-            return None
-        except msgspec.DecodeError as error:
-            raise ReplacementError(f"Cannot read {self.path}: {error}") from error
-
-    def save_plan(self, plan: _Plan) -> None:
-        write_file_atomically(self.path, msgspec.json.encode(plan), mode=PRIVATE_FILE_MODE)
 
 
 async def replace_replica(
@@ -155,11 +114,11 @@ class _Replacement:
         self._client = client
         self._current = current
         self._status = status
-        self._plan_file = _PlanFile(operator, current.role, current.index)
+        self._plan_file = PlanFile(operator, current.role, current.index)
         self._issued_file = GenerationFile(operator.directory, f"issued-{current.role}s.json")
         issued_generation = self._issued_file.load_generations()[current.index]
         self._max_generation = max(current.generation, issued_generation, reported_generation)
-        self.unfinished_plan: _Plan | None = None
+        self.unfinished_plan: ReplacementPlan | None = None
         self.planned_address: ReplicaSpecification | None = None
         if (plan := self._plan_file.load_plan()) is not None:
             self._max_generation = max(self._max_generation, plan.member.generation)
@@ -179,7 +138,7 @@ class _Replacement:
             stage_committed_secret, task, source, directory, self._status.secret_data_hash
         )
 
-    def create_plan(self, address: ReplicaSpecification | None) -> _Plan:
+    def create_plan(self, address: ReplicaSpecification | None) -> ReplacementPlan:
         key, current = SigningKey.generate(), self._current
         generation = self._max_generation + 1
         marker_path = self._operator.directory / names.RESTORE_MARKER_FILE
@@ -189,7 +148,7 @@ class _Replacement:
         member = replace(current, generation=generation, public_key=key.public_key)
         if address is not None:
             member = replace(member, url=address.url, internal_url=address.internal_url)
-        return _Plan(
+        return ReplacementPlan(
             member=member,
             seed=key.seed.hex(),
             address=address,
@@ -199,7 +158,10 @@ class _Replacement:
         )
 
     async def execute_plan(
-        self, plan: _Plan, output_directory: Path, write_files: Callable[[NodeWriter, Path], None]
+        self,
+        plan: ReplacementPlan,
+        output_directory: Path,
+        write_files: Callable[[NodeWriter, Path], None],
     ) -> Member:
         if plan.has_key_in(output_directory):
             await self._commit_plan(plan)
@@ -229,7 +191,7 @@ class _Replacement:
                 "output directory."
             )
 
-    def _can_resume(self, plan: _Plan, output_directory: Path) -> bool:
+    def _can_resume(self, plan: ReplacementPlan, output_directory: Path) -> bool:
         """Otherwise a new key and generation must revoke those of `plan`."""
         if plan.member.generation < self._max_generation:
             return False
@@ -238,7 +200,7 @@ class _Replacement:
         # Another copy of the operator directory may have used the generation in a lost entry.
         return plan.cold_start_index == self._status.cold_start_index
 
-    async def _commit_plan(self, plan: _Plan) -> None:
+    async def _commit_plan(self, plan: ReplacementPlan) -> None:
         if (member := plan.member) == self._current:
             return
         if member.role is Role.REPLICA:
@@ -255,7 +217,9 @@ class _Replacement:
             ) from error
 
 
-def _create_writer(operator: Operator, replicas: Iterable[Member], plan: _Plan) -> NodeWriter:
+def _create_writer(
+    operator: Operator, replicas: Iterable[Member], plan: ReplacementPlan
+) -> NodeWriter:
     members = {(item.role, item.index): item for item in (*replicas, plan.member)}
     peers = tuple(
         Peer(item.internal_url or "", item.generation)
@@ -281,7 +245,7 @@ async def _start_replacement(
 ) -> AsyncIterator[_Replacement]:
     with lock_directory(operator.directory):
         await _deliver_awaited_successor(
-            operator, _PlanFile(operator, role, index), output_directory, address_fields
+            operator, PlanFile(operator, role, index), output_directory, address_fields
         )
         async with operator.connect_unconfirmed() as client:
             status = await client.get_status()
@@ -328,7 +292,7 @@ def _update_running_peer(member: Member, statuses: Iterable[ReplicaStatus], url:
 
 async def _deliver_awaited_successor(
     operator: Operator,
-    plan_file: _PlanFile,
+    plan_file: PlanFile,
     output_directory: Path,
     address_fields: Mapping[str, object],
 ) -> None:
