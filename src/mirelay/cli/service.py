@@ -158,6 +158,8 @@ def _redirect_output(path: Path) -> None:
     for descriptor in (1, 2):
         os.dup2(sys.stderr.fileno(), descriptor)
     logging.basicConfig(format="%(asctime)s %(message)s", force=True)
+    # Without a desktop, it logs a traceback for each notification, whose text is in the log anyway.
+    logging.getLogger("desktop_notifier").setLevel(logging.ERROR)
 
 
 def _read_log_lines(directory: StateDirectory) -> list[str]:
