@@ -1,6 +1,10 @@
-"""Prints the predicted and the actual wait and reward of 200 first turns, as lines of JSON."""
+"""Prints the predicted and the actual wait and reward of 200 first turns, as lines of JSON.
+
+Usage: `python -m tests.contributor.forecast_accuracy ONLINE_COUNT`.
+"""
 
 import asyncio
+import sys
 import tempfile
 import time
 from pathlib import Path
@@ -12,7 +16,7 @@ from mirelay.contributor.pay_forecast import CollectionSize, forecast_pay
 from tests.contributor.network import run_network, write_dataset
 from tests.contributor.scripted import ScriptedOptions
 
-TURN_COUNT, ONLINE_COUNT = 200, 12
+TURN_COUNT = 200
 
 
 async def measure_turn(network, index):
@@ -37,7 +41,7 @@ async def measure_turn(network, index):
     print(msgspec.json.encode(result).decode(), flush=True)
 
 
-async def measure_turns(directory):
+async def measure_turns(directory, online_count):
     indices = iter(range(TURN_COUNT))
 
     async def run_contributors():
@@ -45,9 +49,9 @@ async def measure_turns(directory):
             await measure_turn(network, index)
 
     async with run_network(directory, lease_ms=20_000) as network:
-        await asyncio.gather(*(run_contributors() for _ in range(ONLINE_COUNT)))
+        await asyncio.gather(*(run_contributors() for _ in range(online_count)))
 
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as name:
-        asyncio.run(measure_turns(Path(name)))
+        asyncio.run(measure_turns(Path(name), int(sys.argv[1])))

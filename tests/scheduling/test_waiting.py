@@ -35,10 +35,22 @@ def test_range_covers_about_eight_of_ten_waits(position, ticket_count):
     assert 0.72 < sum(low_count <= count <= high_count for count in counts) / len(counts) < 0.88
 
 
-def compute_wait(accepted_count=4, idle_ms=0, is_validator_online=True, **status_fields):
+def compute_wait(
+    accepted_count=4, idle_ms=0, is_validator_online=True, jitter_ms=0, **status_fields
+):
     ledger = create_ledger_overview(Harness().state, LineageIndex())
     turns = tuple(
-        Turn(index, "", 0, "", 400, 0, index, 0, accepted_ms=index * INTERVAL_MS)
+        Turn(
+            index,
+            "",
+            0,
+            "",
+            400,
+            0,
+            index,
+            0,
+            accepted_ms=index * INTERVAL_MS - index % 2 * jitter_ms,
+        )
         for index in range(accepted_count, 0, -1)
     )
     ledger = replace(ledger, recent_turns=turns, status=replace(ledger.status, **status_fields))
@@ -53,6 +65,12 @@ def test_wait_follows_the_observed_rate():
     wait, _ = compute_wait()
     expected_counts = count_turns_ahead(10, 40, CALL_COUNT)
     assert (wait.low_s, wait.high_s) == tuple(2.0 * count for count in expected_counts)
+
+
+def test_uneven_intervals_widen_the_range():
+    even, _ = compute_wait(accepted_count=9)
+    uneven, _ = compute_wait(accepted_count=9, jitter_ms=1500)
+    assert 0 < uneven.low_s < even.low_s < even.high_s < uneven.high_s
 
 
 @pytest.mark.parametrize(

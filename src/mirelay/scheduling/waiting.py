@@ -9,7 +9,7 @@ from mirelay.protocol.overview import LedgerOverview, WaitEstimate
 from mirelay.protocol.stalls import Stall
 from mirelay.scheduling.scheduler import compute_waiting_interval_ms
 
-# Eight of ten waits end between these quantiles of the draw.
+# Quantiles of the draw and of the chain's pace. At least eight of ten waits end between them.
 _LOW_QUANTILE = 0.1
 _HIGH_QUANTILE = 0.9
 _MIN_ACCEPTED_COUNT = 3
@@ -45,10 +45,19 @@ def estimate_wait(
     if scheduler.time_ms - times_ms[-1] > stall_ms:
         return WaitEstimate(unknown_reason="the chain has stalled or was idle")
     # A longer interval was a pause or an empty queue, and neither applies now.
-    intervals_ms = (min(end - start, stall_ms) for start, end in itertools.pairwise(times_ms))
-    interval_s = statistics.fmean(intervals_ms) / 1000
+    intervals_s = [min(end - start, stall_ms) / 1000 for start, end in itertools.pairwise(times_ms)]
     low_count, high_count = count_turns_ahead(position, ticket_count, parameters.call_count)
-    return WaitEstimate(low_count * interval_s, high_count * interval_s)
+    return WaitEstimate(
+        _predict_duration_s(low_count, intervals_s, _LOW_QUANTILE),
+        _predict_duration_s(high_count, intervals_s, _HIGH_QUANTILE),
+    )
+
+
+def _predict_duration_s(turn_count: int, intervals_s: list[float], quantile: float) -> float:
+    """Return `quantile` of the sum of `turn_count` intervals, whose mean is only an estimate."""
+    variance = statistics.variance(intervals_s) * (turn_count + turn_count**2 / len(intervals_s))
+    margin_s = statistics.NormalDist().inv_cdf(quantile) * math.sqrt(variance)
+    return max(turn_count * statistics.fmean(intervals_s) + margin_s, 0.0)
 
 
 def count_turns_ahead(position: int, ticket_count: int, call_count: int) -> tuple[int, int]:
