@@ -160,23 +160,26 @@ class _Run:
 
     async def _relay_and_score(self, client: NetworkClient) -> None:
         """Scoring would take cores from local processes, so by default it follows the run."""
-        scenario, network, printer = self._scenario, self._network, self._printer
+        scenario, printer = self._scenario, self._printer
         plans = [plan for plan in self._accounts.plans if not scenario.find_machine(plan.share)]
-        test_set = await asyncio.to_thread(load_test_set, scenario, network.baseline_inputs)
         is_live = printer.shows_losses or (not plans and scenario.scoring_interval == 1)
-        thread_count = 1 if printer.shows_losses else count_available_cores()
-        directory = self._directory / "scorer"
-        scorer = VersionScorer(client, directory, test_set, thread_count, self._history)
+        scorer = await self._create_scorer(client) if is_live else None
         async with contextlib.aclosing(self._population):
             await self._population.start_actors(plans)
-            await self._relay_model(client, scorer if is_live else None)
+            await self._relay_model(client, scorer)
             self._cluster.kill_clients()  # No client may see an entry that follows the export.
         printer.print_line("Every turn is settled.")
-        if not is_live:
+        if scorer is None:
             printer.print_line("Scoring versions on the test set.")
-            head_version = self._progress.head_version
+            scorer, head_version = await self._create_scorer(client), self._progress.head_version
             for version in (*range(0, head_version, scenario.scoring_interval), head_version):
                 await scorer.score_version(version)
+
+    async def _create_scorer(self, client: NetworkClient) -> VersionScorer:
+        inputs, directory = self._network.baseline_inputs, self._directory / "scorer"
+        test_set = await asyncio.to_thread(load_test_set, self._scenario, inputs)
+        thread_count = 1 if self._printer.shows_losses else count_available_cores()
+        return VersionScorer(client, directory, test_set, thread_count, self._history)
 
     async def _relay_model(self, client: NetworkClient, scorer: VersionScorer | None) -> None:
         relay = Relay(

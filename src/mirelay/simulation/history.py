@@ -237,6 +237,7 @@ class ResourcesSampled(Record, frozen=True, tag="resources_sampled"):
     core_count: int
     mean_load_average: float
     memory_bytes: dict[str, int] = {}  # By name: each running process's present resident size.
+    max_lag_duration_s: float = 0.0  # Of the event loop since the previous sample.
 
 
 _DECODER = msgspec.json.Decoder(

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from mirelay.client.concurrency import run_concurrently
 from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.commands import ChangeParameters, FundPool, SetPaused
+from mirelay.protocol.network import DEFAULT_PIPELINE_DEPTH
 from mirelay.protocol.signing import SigningKey
 from mirelay.simulation.actors.pool import PoolObserver
 from mirelay.simulation.actors.population import Population
@@ -21,6 +22,7 @@ from mirelay.simulation.progress import LedgerFeed, RunProgress, follow_ledger, 
 from mirelay.simulation.scenario import Scenario
 
 _WATCHDOG_INTERVAL_S = 0.25
+_MAX_START_S = 120  # From a scripted account's release to its ticket.
 
 
 class RunStalledError(TimeoutError):
@@ -49,7 +51,11 @@ class Relay:
         self._population = population
         self._pool = pool
         self._expected_turn_count = expected_turn_count
-        self._release_limit = get_release_limit(replace(scenario, turn_count=expected_turn_count))
+        start_version_count = int(_MAX_START_S * DEFAULT_PIPELINE_DEPTH / scenario.turn_seconds)
+        self._pause_version = max(
+            get_release_limit(replace(scenario, turn_count=expected_turn_count)),
+            expected_turn_count - start_version_count,
+        )
         self._printer = printer
         self._history = history
         self._is_funded = False
@@ -160,6 +166,6 @@ class Relay:
     def _is_schedule_late(self) -> bool:
         """With very short turns, the run could end while a scripted account is still starting."""
         progress = self.progress
-        return progress.accepted_count >= self._release_limit and not (
+        return progress.accepted_count >= self._pause_version and not (
             self._population.list_running_accounts() <= progress.queued_ids
         )

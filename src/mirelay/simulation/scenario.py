@@ -76,6 +76,8 @@ REFERENCE_SHARE = "reference"
 LIGHT_SHARE = "light"  # The machines that list it divide the light clients evenly.
 
 CLASS_TASK_NAME = "photo-classes"
+# The processes share cores, so an OpenMP thread that spins delays the one for which it waits.
+PASSIVE_WAIT = {"OMP_WAIT_POLICY": "PASSIVE"}
 
 _DEFAULT_CHEATER_MIX = (
     "noise",
@@ -226,7 +228,7 @@ class Scenario(Message, frozen=True, kw_only=True):
 
     def create_training_environment(self) -> dict[str, str]:
         precision = {} if self.precision == AUTOMATIC else {PRECISION_VARIABLE: self.precision}
-        return {**create_thread_environment(self.thread_count), **precision}
+        return {**create_thread_environment(self.thread_count), **PASSIVE_WAIT, **precision}
 
     def find_machine(self, share: str) -> str | None:
         return next((name for name, shares in self.machines.items() if share in shares), None)

@@ -28,6 +28,16 @@ class ActorContributor(Contributor):
     def _has_slot(self) -> asyncio.Event:
         return asyncio.Event()
 
+    async def load_trainer(self) -> None:
+        """Also fill the prefix cache, as a real device does during the last hour of its wait."""
+        is_first_call = not self.has_trainer
+        await super().load_trainer()
+        if is_first_call and (await self.client.get_genesis()).frozen_blobs:
+            version = (await self.client.get_head()).version
+            weights = await self.follower.synchronizer.get_weights(version)
+            while await self.cache_next_batch(weights, self.practice_budget.max_step_count):
+                pass
+
     async def send_poll(self) -> PresenceReply:
         reply = await super().send_poll()
         if reply.turn is None or reply.slot is SlotState.NONE:

@@ -1,7 +1,23 @@
 """An honest account that takes one turn, in a process that then serves the next account."""
 
+import asyncio
+import os
+import sys
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
 from mirelay.protocol.api import PresenceReply
+from mirelay.protocol.types import T
 from mirelay.simulation.performance.timed_contributor import TimedContributor
+from mirelay.weights.model_weights import Weights
+
+
+def _lower_thread_priority() -> None:
+    if sys.platform == "linux":  # Elsewhere, a priority applies to the whole process.
+        os.nice(19)
+
+
+_PREPARATION_EXECUTOR = ThreadPoolExecutor(1, "preparation", _lower_thread_priority)
 
 
 class SlowDeviceError(Exception):
@@ -10,6 +26,21 @@ class SlowDeviceError(Exception):
 
 class PooledContributor(TimedContributor):
     """A slow device that kept waiting would block the accounts behind it, unlike a real one."""
+
+    _is_cache_filling = False
+
+    async def cache_next_batch(self, weights: Weights, step_count: int) -> bool:
+        """A real device has its own cores, so its preparation must not delay another's turn."""
+        self._is_cache_filling = self.core.reply is None
+        try:
+            return await super().cache_next_batch(weights, step_count)
+        finally:
+            self._is_cache_filling = False
+
+    async def run_computation(self, function: Callable[[], T]) -> T:
+        if self._is_cache_filling:
+            return await asyncio.wrap_future(_PREPARATION_EXECUTOR.submit(function))
+        return await super().run_computation(function)
 
     async def send_poll(self) -> PresenceReply:
         reply = await super().send_poll()

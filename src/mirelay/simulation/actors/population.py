@@ -1,11 +1,14 @@
 """Starts and stops the processes of the accounts that take turns on this machine."""
 
 import functools
+import math
 from collections.abc import Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
 
+from mirelay.client.frozen_blobs import fetch_frozen_blobs
+from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.state import StateDirectory
 from mirelay.simulation.actors.config import AccountPlan, ActorConfig
 from mirelay.simulation.actors.pool import group_honest_plans
@@ -40,6 +43,7 @@ class Population:
         self._parameter_count = parameter_count
         self._testbed = testbed
         self._history = history
+        self._frozen_directory = cluster.directory / "frozen"
         self._links: dict[str, AccessLink] = {}  # By account id.
         self._vanishing_plans: list[AccountPlan] = []
         self._plans: dict[str, list[AccountPlan]] = {}  # By process name.
@@ -51,6 +55,9 @@ class Population:
 
     async def start_actors(self, relative_plans: Sequence[AccountPlan]) -> None:
         prepare_for_many_connections()  # Each contributor's link has its own listeners.
+        if relative_plans:
+            async with NetworkClient(self._cluster.invite, timeout_s=math.inf) as client:
+                await fetch_frozen_blobs(client, self._frozen_directory)
         plans = [await self._attach_account(plan) for plan in relative_plans]
         for name, honest_plans in group_honest_plans(plans).items():
             if self._testbed is None or self._scenario.dataset is not None:
@@ -88,12 +95,19 @@ class Population:
             invite = replace(invite, urls=await link.start_proxies(invite.urls))
         state = StateDirectory(directory / plan.state_directory)
         state.initialize(invite)
+        self._link_frozen_blobs(state.weights_directory)
         return replace(
             plan,
             state_directory=str(state.path),
             data_path=str(directory / plan.data_path),
             colluder=plan.colluder and await self._attach_account(plan.colluder),
         )
+
+    def _link_frozen_blobs(self, weights_directory: Path) -> None:
+        """A real device downloads them before it takes a ticket. The links share the page cache."""
+        for path in self._frozen_directory.glob("*.frozen"):
+            weights_directory.mkdir(exist_ok=True)
+            (weights_directory / path.name).hardlink_to(path)
 
     def _start_honest_node(self, testbed: Testbed, plan: AccountPlan) -> None:
         """With faults, the testbed owns the process, and restarts it."""

@@ -41,28 +41,17 @@ async def run_actor(config: ActorConfig, history: HistoryWriter) -> None:
 async def _serve_collection(
     client: NetworkClient, plan: AccountPlan, config: ActorConfig, history: HistoryWriter
 ) -> None:
-    """A real device downloads the frozen blobs days before its turn, so a process does it once."""
-    weights_directory = StateDirectory(Path(plan.state_directory)).weights_directory
-    frozen_directory = Path(plan.state_directory).parents[1] / "frozen" / config.name
-    await asyncio.to_thread(_move_frozen_blobs, frozen_directory, weights_directory)
     try:
         await _run_account(plan, config, history)
     except (InsufficientDataError, SlowDeviceError):
         history.write_record(CollectionServed(plan.seed, is_refused=True))
     else:
         history.write_record(CollectionServed(plan.seed, is_refused=False))
-    await asyncio.to_thread(_move_frozen_blobs, weights_directory, frozen_directory)
     # Otherwise the run's disk use would grow by several models with each contributor.
-    shutil.rmtree(weights_directory, ignore_errors=True)
+    shutil.rmtree(StateDirectory(Path(plan.state_directory)).weights_directory, ignore_errors=True)
     if (voucher := plan.stage_voucher) is not None:
         barrier = StageBarrier(client, config.name, lambda _: voucher)
         await barrier.announce_stage(Stage.COLLECTIONS_SERVED)
-
-
-def _move_frozen_blobs(source_directory: Path, target_directory: Path) -> None:
-    for path in source_directory.glob("*.frozen"):
-        target_directory.mkdir(parents=True, exist_ok=True)
-        path.replace(target_directory / path.name)
 
 
 async def _run_account(plan: AccountPlan, config: ActorConfig, history: HistoryWriter) -> None:

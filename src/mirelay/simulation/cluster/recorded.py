@@ -13,7 +13,7 @@ from mirelay.simulation.cluster.local import LocalCluster
 from mirelay.simulation.description import NETWORK_DIRECTORY_NAME
 from mirelay.simulation.history import HISTORY_DIRECTORY_NAME, LOG_DIRECTORY_NAME
 from mirelay.simulation.json_files import save_json
-from mirelay.simulation.scenario import REFERENCE_SHARE, Scenario
+from mirelay.simulation.scenario import PASSIVE_WAIT, REFERENCE_SHARE, Scenario
 from mirelay.tasks.compute.thread_environment import create_thread_environment
 
 
@@ -43,7 +43,7 @@ class RecordedCluster(LocalCluster):
     ) -> subprocess.Popen[bytes]:
         if role is Role.VALIDATOR:
             threads = create_thread_environment(self.scenario.validator_thread_count)
-            environment = {**threads, **(environment or {})}
+            environment = {**threads, **PASSIVE_WAIT, **(environment or {})}
         return super().start_command(role, index, command, environment)
 
     def prepare_client(self, name: str, module: str, config: msgspec.Struct) -> list[str]:

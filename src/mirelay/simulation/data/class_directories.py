@@ -1,5 +1,6 @@
 """Splits a directory of classes into the directories that `dataset.is_split` expects."""
 
+import json
 import os
 import shutil
 from pathlib import Path
@@ -7,7 +8,7 @@ from pathlib import Path
 import numpy as np
 
 from mirelay.operator.genesis.defaults import list_class_names
-from mirelay.simulation.data.files import get_dataset_path
+from mirelay.simulation.data.files import SIZES_FILE_NAME, get_dataset_path
 from mirelay.simulation.data.settings import DatasetSettings
 from mirelay.simulation.data.split import split_dataset
 from mirelay.tasks.photos.dataset import LabelledPhotoDataset
@@ -32,3 +33,5 @@ def split_class_directories(settings: DatasetSettings, seed: int, output_directo
                 parents=True, exist_ok=True
             )
             shutil.copyfile(source / path, destination)
+    sizes = {str(number): len(item) for number, item in enumerate(split.collections)}
+    (output_directory / SIZES_FILE_NAME).write_text(json.dumps(sizes))

@@ -1,5 +1,6 @@
 """The dataset files of a run."""
 
+import json
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -14,6 +15,9 @@ from mirelay.simulation.data.split import split_dataset
 from mirelay.simulation.data.subsets import SubsetWriter, get_subset_loader
 from mirelay.simulation.scenario import Scenario
 from mirelay.tasks.task import Task
+
+# Optional: each collection's size by its name. It saves indexing all of them before the run.
+SIZES_FILE_NAME = "sizes.json"
 
 
 @dataclass(frozen=True)
@@ -80,7 +84,11 @@ class SplitLinker:
         sources = sorted(find_split_entry(self._settings, "collections").glob("[!.]*"))
         order = np.random.default_rng(self._scenario.seed).permutation(len(sources))
         paths = [self._create_link(sources[index]) for index in order]
-        sizes = tuple(len(self._task.load_dataset(path)) for path in paths)
+        sizes_path = get_dataset_path(self._settings) / SIZES_FILE_NAME
+        known_sizes = json.loads(sizes_path.read_bytes()) if sizes_path.exists() else {}
+        sizes = tuple(
+            known_sizes.get(path.name) or len(self._task.load_dataset(path)) for path in paths
+        )
         min_count = get_min_example_count(self._task)
         if not (turn_count := sum(size >= min_count for size in sizes)):
             raise ConfigError(f"A turn needs {min_count} examples, which no collection has.")

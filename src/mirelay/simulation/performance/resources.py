@@ -25,12 +25,13 @@ _STORAGE_INTERVAL_S = 5.0
 
 
 class ResourceSummary(msgspec.Struct, frozen=True, kw_only=True):
-    """The last two fields are sums over the machines."""
+    """`core_count` and `mean_load_average` are sums over the machines."""
 
     peak_memory_bytes: dict[str, int]  # By role: the resident size of its largest process.
     cpu_s: dict[str, float]  # By role: the sum over its processes, with their start-up.
     core_count: int
     mean_load_average: float  # Other programs may share a machine.
+    max_proxy_lag_s: float  # Of the event loops that carry the shaped links.
 
 
 def summarize_resources(history: History) -> ResourceSummary:
@@ -47,6 +48,7 @@ def summarize_resources(history: History) -> ResourceSummary:
         cpu_s=dict(cpu_s),
         core_count=sum(sample.core_count for sample in latest),
         mean_load_average=sum(sample.mean_load_average for sample in latest),
+        max_proxy_lag_s=max((sample.max_lag_duration_s for sample in samples), default=0.0),
     )
 
 
@@ -96,6 +98,7 @@ class ResourceMonitor:
         self._peak_memory_bytes: dict[str, int] = {}
         self._cpu_s: dict[tuple[str, int], float] = {}  # By role and process id.
         self._load_averages: list[float] = []
+        self._max_lag_s = 0.0
 
     async def run(self) -> NoReturn:
         try:
@@ -103,7 +106,9 @@ class ResourceMonitor:
                 self._sample_processes()
                 if len(self._load_averages) % _SAMPLES_PER_RECORD == 0:
                     self._record_totals()
+                due_s = time.monotonic() + _SAMPLE_INTERVAL_S
                 await asyncio.sleep(_SAMPLE_INTERVAL_S)
+                self._max_lag_s = max(self._max_lag_s, time.monotonic() - due_s)
         finally:
             self._record_totals()
 
@@ -137,5 +142,7 @@ class ResourceMonitor:
                 core_count=count_available_cores(),
                 mean_load_average=sum(self._load_averages) / len(self._load_averages),
                 memory_bytes=self._memory_bytes,
+                max_lag_duration_s=self._max_lag_s,
             )
         )
+        self._max_lag_s = 0.0
