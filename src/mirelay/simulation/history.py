@@ -116,7 +116,7 @@ class TurnTrained(Record, frozen=True, tag="turn_trained"):
     step_count: int
     version: int = 0
     session_start_s: float = 0.0  # A restarted contributor trains the turn in a new session.
-    cpu_duration_s: float = 0.0  # Of the calling thread, without the throttle's delays.
+    cpu_duration_s: float = 0.0  # Of all threads of the process.
     example_count: int = 0  # The distinct examples that the session has read so far.
 
 

@@ -186,8 +186,7 @@ def create_report(
     kept_turns = list_kept_turns(progress, history)
     gaps_s = [handoff.end_s - handoff.start_s for handoff in list_handoffs(kept_turns)]
     surviving = [record for turn in kept_turns for record in turn.records]
-    # Every thread of a step is busy or spins for as long as the calling one.
-    kept_cpu_s = scenario.thread_count * sum(record.cpu_duration_s for record in surviving)
+    kept_cpu_s = sum(record.cpu_duration_s for record in surviving)
     validator_cpu_s = compute_cpu_duration_s(history, Role.VALIDATOR, start_s)
     gate_delays_s = _list_delays((turn.submitted_s, turn.decided_s) for turn in turns)
     times_s = list_version_times(progress)

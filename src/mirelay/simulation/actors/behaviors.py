@@ -47,7 +47,7 @@ async def run_behavior(
         options = WorkOptions(data_path=Path(plan.data_path), trusted_task=config.task.name)
         contributor = _create_contributor(client, device, options, plan, config, history)
         # The harness takes a ticket as the sign that the account is ready to train.
-        await contributor.load_trainer()
+        await contributor.prepare_newcomer()
         await _wait_for_tickets(client, plan.queue_position)
         try:
             await contributor.run(plan.turn_count)

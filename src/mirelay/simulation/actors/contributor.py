@@ -28,15 +28,15 @@ class ActorContributor(Contributor):
     def _has_slot(self) -> asyncio.Event:
         return asyncio.Event()
 
-    async def load_trainer(self) -> None:
-        """Also fill the prefix cache, as a real device does during the last hour of its wait."""
-        is_first_call = not self.has_trainer
-        await super().load_trainer()
-        if is_first_call and (await self.client.get_genesis()).frozen_blobs:
+    async def prepare_newcomer(self) -> None:
+        """Fill the prefix cache, as a real device does among the 256 most senior tickets."""
+        await self.load_trainer()
+        if self.has_trainer and (await self.client.get_genesis()).frozen_blobs:
             version = (await self.client.get_head()).version
             weights = await self.follower.synchronizer.get_weights(version)
             while await self.cache_next_batch(weights, self.practice_budget.max_step_count):
                 pass
+            self.practice_terms = None  # The call repeats the practice, now with cached examples.
 
     async def send_poll(self) -> PresenceReply:
         reply = await super().send_poll()

@@ -9,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 from mirelay.protocol.api import PresenceReply
 from mirelay.protocol.types import T
 from mirelay.simulation.performance.timed_contributor import TimedContributor
-from mirelay.weights.model_weights import Weights
 
 
 def _lower_thread_priority() -> None:
@@ -27,18 +26,16 @@ class SlowDeviceError(Exception):
 class PooledContributor(TimedContributor):
     """A slow device that kept waiting would block the accounts behind it, unlike a real one."""
 
-    _is_cache_filling = False
+    _is_preparing = False
 
-    async def cache_next_batch(self, weights: Weights, step_count: int) -> bool:
+    async def prepare_newcomer(self) -> None:
         """A real device has its own cores, so its preparation must not delay another's turn."""
-        self._is_cache_filling = self.core.reply is None
-        try:
-            return await super().cache_next_batch(weights, step_count)
-        finally:
-            self._is_cache_filling = False
+        self._is_preparing = True
+        await super().prepare_newcomer()
+        self._is_preparing = False
 
     async def run_computation(self, function: Callable[[], T]) -> T:
-        if self._is_cache_filling:
+        if self._is_preparing:
             return await asyncio.wrap_future(_PREPARATION_EXECUTOR.submit(function))
         return await super().run_computation(function)
 

@@ -57,9 +57,9 @@ class TimedContributor(ActorContributor):
 
     async def run_computation(self, function: Callable[[], T]) -> T:
         def run_measured() -> T:
-            start_s = time.thread_time()
+            start_s = time.process_time()
             result = function()
-            self._cpu_duration_s = time.thread_time() - start_s
+            self._cpu_duration_s = time.process_time() - start_s
             return result
 
         # A real device prepares while it waits in the queue, which a pool's process does not.
