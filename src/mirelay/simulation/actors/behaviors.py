@@ -10,6 +10,7 @@ from mirelay.contributor.state import Device
 from mirelay.contributor.work import InsufficientDataError, WorkOptions
 from mirelay.simulation import scenario
 from mirelay.simulation.actors.config import AccountPlan, ActorConfig
+from mirelay.simulation.actors.contributor import ActorContributor
 from mirelay.simulation.actors.pooled_contributor import PooledContributor
 from mirelay.simulation.history import HistoryWriter
 from mirelay.simulation.performance.timed_contributor import TimedContributor
@@ -47,7 +48,9 @@ async def run_behavior(
         options = WorkOptions(data_path=Path(plan.data_path), trusted_task=config.task.name)
         contributor = _create_contributor(client, device, options, plan, config, history)
         # The harness takes a ticket as the sign that the account is ready to train.
-        await contributor.prepare_newcomer()
+        await contributor.load_trainer()
+        if isinstance(contributor, ActorContributor):
+            await contributor.fill_prefix_cache()
         await _wait_for_tickets(client, plan.queue_position)
         try:
             await contributor.run(plan.turn_count)

@@ -28,12 +28,11 @@ class ActorContributor(Contributor):
     def _has_slot(self) -> asyncio.Event:
         return asyncio.Event()
 
-    async def prepare_newcomer(self) -> None:
-        """Fill the prefix cache, as a real device does among the 256 most senior tickets."""
-        await self.load_trainer()
+    async def fill_prefix_cache(self) -> None:
+        """A real device does this among the 256 most senior tickets, long before its call."""
         if self.has_trainer and (await self.client.get_genesis()).frozen_blobs:
             version = (await self.client.get_head()).version
-            weights = await self.follower.synchronizer.get_weights(version)
+            weights = await self.head_tracker.synchronizer.get_weights(version)
             while await self.cache_next_batch(weights, self.practice_budget.max_step_count):
                 pass
             self.practice_terms = None  # The call repeats the practice, now with cached examples.

@@ -26,16 +26,9 @@ class SlowDeviceError(Exception):
 class PooledContributor(TimedContributor):
     """A slow device that kept waiting would block the accounts behind it, unlike a real one."""
 
-    _is_preparing = False
-
-    async def prepare_newcomer(self) -> None:
-        """A real device has its own cores, so its preparation must not delay another's turn."""
-        self._is_preparing = True
-        await super().prepare_newcomer()
-        self._is_preparing = False
-
     async def run_computation(self, function: Callable[[], T]) -> T:
-        if self._is_preparing:
+        """A real device has its own cores, so its preparation must not delay another's turn."""
+        if self.core.reply is None and (await self.client.get_genesis()).frozen_blobs:
             return await asyncio.wrap_future(_PREPARATION_EXECUTOR.submit(function))
         return await super().run_computation(function)
 
