@@ -3,7 +3,7 @@
 import asyncio
 import dataclasses
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
@@ -82,11 +82,17 @@ class TimedContributor(ActorContributor):
         return await super().start_session(turn)
 
     async def run_step(self) -> None:
+        await self._record_step(super().run_step, 1)
+
+    async def run_partial_step(self) -> None:
+        await self._record_step(super().run_partial_step, 0)
+
+    async def _record_step(self, run_step: Callable[[], Awaitable[None]], step_count: int) -> None:
         start_s = time.monotonic()
         if self._steps is not None and start_s - self._steps.end_s > _MAX_STEP_GAP_S:
             self._write_steps()
-        await super().run_step()
-        if self._min_step_s:
+        await run_step()
+        if self._min_step_s and step_count:
             await asyncio.sleep(start_s + self._min_step_s / self._cpu_speed - time.monotonic())
         steps = self._steps or TurnTrained(
             self._turn_id, start_s, start_s, 0, self.trainer.base.version, self._session_start_s
@@ -94,7 +100,7 @@ class TimedContributor(ActorContributor):
         self._steps = replace(
             steps,
             end_s=time.monotonic(),
-            step_count=steps.step_count + 1,
+            step_count=steps.step_count + step_count,
             cpu_duration_s=steps.cpu_duration_s + self._cpu_duration_s,
             example_count=self.trainer.session.used_example_count,
         )
