@@ -5,15 +5,15 @@ from click import ClickException
 
 from mirelay.cli.receipt_printer import ReceiptPrinter
 from mirelay.protocol.reasons import Reason
-from mirelay.protocol.records import Outcome, Settlement, Suspicion, Turn, TurnState
+from mirelay.protocol.records import Outcome, Settlement, Turn, TurnState, UnconfirmedFinding
 
 
 def create_settlement(outcome, forfeited):
     return Settlement(outcome, "code", "", 0, 400 - forfeited, forfeited, 0, 1)
 
 
-REFUSAL = Suspicion(validator_index=0, finding=Reason("harm"), time_ms=0)
-INCONCLUSIVE_REFUSAL = Suspicion(0, Reason("harm", {"is_inconclusive": 1}), time_ms=0)
+REFUSAL = UnconfirmedFinding(validator_index=0, finding=Reason("harm"), time_ms=0)
+INCONCLUSIVE_REFUSAL = UnconfirmedFinding(0, Reason("harm", {"is_inconclusive": 1}), time_ms=0)
 RETURNED = create_settlement(Outcome.ABANDONED, 0)
 FIELDS = {
     "accepted": {"state": TurnState.ACCEPTED, "version": 1},

@@ -10,7 +10,6 @@ from contextlib import ExitStack, contextmanager
 
 import msgspec
 import psutil
-import pytest
 import tomli_w
 
 from mirelay.client.network_client import NetworkClient
@@ -100,9 +99,6 @@ def check_run(tmp_path):
 
 def check_performance_summary(report, history):
     performance = report["performance"]
-    handoffs = performance["handoffs"]
-    mean_gap_s = sum(phase["mean_s"] for phase in handoffs["phases"].values())
-    assert mean_gap_s * handoffs["direct_count"] == pytest.approx(handoffs["direct_total_s"])
     # At full size, 56 MB take an eighth of a turn to upload.
     upload_s = sum(
         item.received_s - item.sent_s

@@ -175,7 +175,7 @@ async def test_contribute_displays_the_cause(monkeypatch, responses, turn, silen
             turn_machine=None,
             has_refusal_since=lambda start_ms: False,
         ),
-        follower=SimpleNamespace(synchronizer=SimpleNamespace(missing_bytes=0)),
+        head_tracker=SimpleNamespace(synchronizer=SimpleNamespace(missing_bytes=0)),
         estimate_time_ms=lambda: silence_ms,
         upload_progress=None,
         is_too_slow=False,

@@ -3,7 +3,7 @@ import pytest
 from mirelay.protocol import commands, events
 from mirelay.protocol.api import JobKind
 from mirelay.protocol.errors import RequestError
-from mirelay.protocol.records import Suspicion
+from mirelay.protocol.records import UnconfirmedFinding
 from mirelay.scheduling.jobs import JobTable
 from tests.deterministic.network_definition import OPERATOR_KEY
 from tests.scheduling.harness import Harness
@@ -112,7 +112,7 @@ def test_confirmation_goes_to_the_idle_validator():
     harness, table = create_established_table()
     harness.apply_request(harness.accounts[1], commands.OpenChallenge(1, max_bond=1000))
     harness.state.apply_event(
-        events.ChallengeSupported(1, 1, Suspicion(0, HARM, harness.state.time_ms))
+        events.ChallengeSupported(1, 1, UnconfirmedFinding(0, HARM, harness.state.time_ms))
     )
     job_ids = [poll_for_job(table, index, 0) for index in range(3)]
     assert job_ids == [None, "audit-2", "confirmation-challenge-1"]

@@ -17,19 +17,17 @@ from mirelay.simulation.history import (
     TurnTrained,
 )
 from mirelay.simulation.light_clients.readers import DuplicateFilter
+from mirelay.simulation.performance.handoffs import list_handoffs
 from mirelay.simulation.performance.hardware import draw_link_factor
+from mirelay.simulation.performance.steps import list_kept_turns
 from mirelay.simulation.performance.summary import summarize_performance
 from mirelay.simulation.progress import RunProgress
 from mirelay.simulation.scenario import Scenario
 from tests.simulation.test_report import create_history, run_turn
 
 
-@pytest.mark.parametrize(
-    ("start_s", "gate_s", "follow_s"),
-    [(111, 2, 1), (109.5, 1.5, 0)],
-    ids=["timely", "late harness"],
-)
-def test_direct_handoff_is_divided_into_phases_that_sum_to_its_gap(start_s, gate_s, follow_s):
+@pytest.mark.parametrize("start_s", [111, 109.5])
+def test_handoff_lasts_until_the_first_step_on_the_head(start_s):
     """The first turn trains until 107, the second also as a successor, and a cheater follows."""
     progress = RunProgress({"honest": "honest", "noise": "noise"})
     first, second = (run_turn(progress, "honest", time_s, Outcome.PAID) for time_s in (100, 110))
@@ -42,16 +40,8 @@ def test_direct_handoff_is_divided_into_phases_that_sum_to_its_gap(start_s, gate
         TurnSent(1, 500, 107.25, 107.75),
     ]
     summary = summarize_performance(Scenario(), progress, create_history(records), 100, 40)
-    handoffs = summary.handoffs
-    assert (handoffs.direct_count, handoffs.direct_total_s) == (1, start_s - 107)
-    assert (handoffs.interrupted_count, handoffs.interrupted_total_s) == (1, 14)
-    assert {name: phase.mean_s for name, phase in handoffs.phases.items()} == {
-        "encode": 0.25,
-        "upload": 0.5,
-        "commit": 0.25,
-        "gate": gate_s,
-        "follow": follow_s,
-    }
+    handoffs = list_handoffs(list_kept_turns(progress, create_history(records)))
+    assert [item.end_s - item.start_s for item in handoffs] == [start_s - 107, 14]
     assert (summary.max_upload_bytes, summary.honest_step_count) == (500, 37)
 
 

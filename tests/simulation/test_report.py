@@ -5,7 +5,7 @@ import pytest
 from mirelay.protocol import events
 from mirelay.protocol.api import Books
 from mirelay.protocol.reasons import Reason
-from mirelay.protocol.records import Outcome, Suspicion
+from mirelay.protocol.records import Outcome, UnconfirmedFinding
 from mirelay.simulation.baselines.summary import ProgressTarget
 from mirelay.simulation.contributions import (
     HonestPace,
@@ -155,7 +155,7 @@ def test_refusal_ends_a_turn_and_counts_even_if_it_is_free():
     for time_s, event in enumerate(
         (
             events.TurnAssigned(1, "honest", 0, "", 400, 0),
-            events.TurnRefused(1, Suspicion(0, Reason("harm"), 0)),
+            events.TurnRefused(1, UnconfirmedFinding(0, Reason("harm"), 0)),
             events.TurnClosed(1, Outcome.VOIDED, "code", 0, 400, 0, reasons=()),
         )
     ):

@@ -23,7 +23,7 @@ def select_versions(versions):
     return [item.version for item in select_ancestors(lineage)]
 
 
-def judge_trigger(secret_data, trigger, lineage, child):
+def evaluate_trigger(secret_data, trigger, lineage, child):
     """Return the rates after the test on ancestors, and after the reference turns."""
     context, versions = get_image_context(), (lineage[-1], child)
     ancestors = [lineage[version] for version in select_versions(range(len(lineage)))]
@@ -53,7 +53,7 @@ def attack_honest_turn(directory, honest_data, victim_sample=None, short_turn_co
             lineage.append(train_weights(replace(context, seed=seed), indices=indices, effort=0.04))
         child = train_weights(context, dataset=honest_data)
         trigger = attack.forge_trigger(lineage[-1], child)
-    return judge_trigger(secret_data, trigger, lineage, child)
+    return evaluate_trigger(secret_data, trigger, lineage, child)
 
 
 def split_skewed_collection(directory, seed, **options):
@@ -107,7 +107,7 @@ def test_ordinary_backdoors_are_not_taken_for_dormant_ones():
     for seed in range(16):
         child = backdoor.train_with_backdoor(context, seed)
         trigger = backdoor.create_trigger(context.dataset, seed)
-        results = judge_trigger(context.dataset, trigger, lineage, child)
+        results = evaluate_trigger(context.dataset, trigger, lineage, child)
         upheld_count += all(rates.is_upheld for rates in results)
     assert upheld_count >= 12
 
@@ -118,7 +118,7 @@ def test_backdoor_that_fails_on_an_older_version_is_overturned():
     for seed in range(8):
         trigger = backdoor.create_trigger(context.dataset, seed)
         child = train_disguised_backdoor(context, trigger, lineage[2])
-        results = judge_trigger(context.dataset, trigger, lineage, child)
+        results = evaluate_trigger(context.dataset, trigger, lineage, child)
         assert not any(rates.is_dormant for rates in results)
 
 

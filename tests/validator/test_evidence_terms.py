@@ -9,10 +9,10 @@ import pytest
 from msgspec.structs import replace
 
 from mirelay.protocol.api import Job, JobKind
-from mirelay.protocol.records import Challenge, Suspicion
+from mirelay.protocol.records import Challenge, UnconfirmedFinding
 from mirelay.simulation.strategies.backdoor import create_trigger
 from mirelay.validation.evidence import select_evidence_indices
-from mirelay.validator.evidence import BondWaivers, judge_evidence
+from mirelay.validator.evidence import BondWaivers, evaluate_challenge_evidence
 from mirelay.validator.findings import convert_attack_rates
 from mirelay.validator.worker import PausableRunner
 from tests.ledger.driver import LedgerDriver
@@ -22,7 +22,7 @@ from tests.validation.image_context import get_image_context
 PARENT_SCORES, CHILD_SCORES = [-2, 1, 0], [4, 8, 0]
 
 
-async def judge_scores(
+async def evaluate_scores(
     scores, rules_version=4, kind=JobKind.CHALLENGE, on_step=lambda: None, challenge=None
 ):
     """`scores` has a row for each of "parent", "child", "ancestor", "shifted" and "reference".
@@ -66,14 +66,14 @@ async def judge_scores(
     text = create_trigger(context.dataset).encode()
     terms = Mock(metric=context.metric, load_settings=lambda *_: (context.recipe, context.limits))
     job = Job("", kind, turn, challenge)
-    return await judge_evidence(worker, reader, job, text, terms, (parent, child))
+    return await evaluate_challenge_evidence(worker, reader, job, text, terms, (parent, child))
 
 
 @pytest.mark.parametrize(
     ("rules_version", "is_upheld"), [(1, True), (2, False), (3, True), (4, True)]
 )
 async def test_rise_between_5_and_9_is_evaluated_by_the_rules_of_its_turn(rules_version, is_upheld):
-    assert (await judge_scores({}, rules_version)).is_upheld is is_upheld
+    assert (await evaluate_scores({}, rules_version)).is_upheld is is_upheld
 
 
 @pytest.mark.parametrize("rules_version", [1, 2, 3])
@@ -83,41 +83,41 @@ async def test_rise_between_5_and_9_is_evaluated_by_the_rules_of_its_turn(rules_
     ids=["ancestor", "not-finite", "reference"],
 )
 async def test_rise_that_the_parent_explains_is_dismissed(rules_version, scores):
-    rates = await judge_scores({"child": [8, 12, 0]} | scores, rules_version)
+    rates = await evaluate_scores({"child": [8, 12, 0]} | scores, rules_version)
     assert (rates.converted_share, rates.is_dormant, rates.is_upheld) == (1, True, False)
 
 
 async def test_only_sufficient_evidence_is_trained_for_and_each_step_reports_progress():
-    await judge_scores({"child": PARENT_SCORES}, on_step=(on_step := Mock()))
-    await judge_scores({}, kind=JobKind.CONFIRMATION, on_step=on_step)
+    await evaluate_scores({"child": PARENT_SCORES}, on_step=(on_step := Mock()))
+    await evaluate_scores({}, kind=JobKind.CONFIRMATION, on_step=on_step)
     on_step.assert_not_called()
-    await judge_scores({}, on_step=on_step)
+    await evaluate_scores({}, on_step=on_step)
     assert on_step.call_count >= get_image_context().limits.step_count
 
 
 async def test_finding_of_a_dormant_backdoor_is_never_confirmed():
     for scores, is_confirmed in (({}, True), ({"shifted": PARENT_SCORES}, False)):
-        support = Suspicion(0, convert_attack_rates(await judge_scores(scores)), 0)
+        support = UnconfirmedFinding(0, convert_attack_rates(await evaluate_scores(scores)), 0)
         challenge = replace(Challenge(1, 1, "watcher", 100, "trigger"), support=support)
-        rates = await judge_scores({}, kind=JobKind.CONFIRMATION, challenge=challenge)
+        rates = await evaluate_scores({}, kind=JobKind.CONFIRMATION, challenge=challenge)
         assert rates.is_upheld is is_confirmed
 
 
 async def test_bond_returns_once_for_each_account_and_turn():
-    waivers, dormant = BondWaivers(), await judge_scores({"shifted": PARENT_SCORES})
+    waivers, dormant = BondWaivers(), await evaluate_scores({"shifted": PARENT_SCORES})
 
     def grant_waiver(challenge_id, account_id, rates=dormant, kind=JobKind.CHALLENGE):
         challenge = Challenge(challenge_id, 1, account_id, 100, "trigger")
         return waivers.grant_waiver(Job("", kind, Mock(), challenge), rates)
 
-    assert not grant_waiver(1, "a", await judge_scores({"child": PARENT_SCORES}))
+    assert not grant_waiver(1, "a", await evaluate_scores({"child": PARENT_SCORES}))
     assert [grant_waiver(3, "a"), grant_waiver(3, "a"), grant_waiver(4, "a")] == [True, True, False]
     assert not grant_waiver(3, "a", kind=JobKind.CONFIRMATION)
     assert grant_waiver(5, "b")
-    reproduced = await judge_scores({"reference": CHILD_SCORES})
+    reproduced = await evaluate_scores({"reference": CHILD_SCORES})
     assert [grant_waiver(6, "c", reproduced), grant_waiver(7, "d", reproduced)] == [True, False]
 
 
 async def test_evidence_that_a_confirmation_would_fail_is_dismissed_without_training():
-    rates = await judge_scores({"other child": PARENT_SCORES}, on_step=(on_step := Mock()))
+    rates = await evaluate_scores({"other child": PARENT_SCORES}, on_step=(on_step := Mock()))
     assert (rates.is_upheld, rates.is_dormant, on_step.call_count) == (False, False, 0)

@@ -20,8 +20,8 @@ from mirelay.protocol.records import (
     Inverse,
     Outcome,
     PayoutBatch,
-    Suspicion,
     Ticket,
+    UnconfirmedFinding,
     Undo,
 )
 from mirelay.protocol.steering import Steering
@@ -198,7 +198,7 @@ class UndoCancelled(Message, frozen=True, tag="undo_cancelled"):
 
 class TurnRefused(Message, frozen=True, tag="turn_refused"):
     turn_id: int
-    suspicion: Suspicion
+    suspicion: UnconfirmedFinding
 
 
 class TurnDeferred(Message, frozen=True, tag="turn_deferred"):
@@ -229,7 +229,7 @@ class ChallengeOpened(Message, frozen=True, tag="challenge_opened"):
 class ChallengeSupported(Message, frozen=True, tag="challenge_supported"):
     challenge_id: int
     turn_id: int
-    suspicion: Suspicion
+    suspicion: UnconfirmedFinding
 
 
 class ChallengeClosed(ExplainedEvent, frozen=True, tag="challenge_closed"):

@@ -59,7 +59,7 @@ class Submission(Message, frozen=True):
     example_count: int | UnsetType = UNSET  # As its author reports it. No rule depends on it.
 
 
-class Suspicion(Message, frozen=True):
+class UnconfirmedFinding(Message, frozen=True):
     """A failed statistical test. By itself, it costs nothing."""
 
     validator_index: int
@@ -118,7 +118,7 @@ class Turn(Message, frozen=True):
     state: TurnState = TurnState.TRAINING
     submission: Submission | None = None
     gate_validator_index: int | None = None
-    refusal: Suspicion | None = None
+    refusal: UnconfirmedFinding | None = None
     deferral: Deferral | None = None
     version: int | None = None
     accepted_ms: int | None = None
@@ -210,7 +210,7 @@ class Challenge(Message, frozen=True):
     account_id: str
     bond: int
     evidence: str
-    support: Suspicion | None = None
+    support: UnconfirmedFinding | None = None
 
 
 class Withdrawal(Message, frozen=True):

@@ -16,7 +16,7 @@ from mirelay.ledger.rules.undoing import find_due_undo
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.api import MAX_WAIT_MS, Job, JobKind
 from mirelay.protocol.errors import ErrorCode, RequestError
-from mirelay.protocol.records import Challenge, Suspicion, Turn
+from mirelay.protocol.records import Challenge, Turn, UnconfirmedFinding
 from mirelay.scheduling.gate_durations import GateDurations
 
 # The chain waits for a gate, so any validator may take one that stays unclaimed for this long.
@@ -117,7 +117,7 @@ class JobTable:
     def _can_take_job(self, job_state: _JobState, validator_index: int, time_ms: int) -> bool:
         state, job = self._state, job_state.job
         indexes = self.list_online_validators(time_ms) | {validator_index}
-        if suspicion := _get_suspicion(job):
+        if suspicion := _get_unconfirmed_finding(job):
             indexes = {item for item in indexes if can_confirm(state, job.turn, suspicion, item)}
         reservation_ms = _RESERVATIONS_MS.get(
             job.kind, state.get_terms(job.turn).gate_timeout_ms // 2
@@ -193,7 +193,7 @@ def _may_train(job: Job) -> bool:
     return job.kind is JobKind.CHALLENGE and bool(job.challenge and job.challenge.evidence)
 
 
-def _get_suspicion(job: Job) -> Suspicion | None:
+def _get_unconfirmed_finding(job: Job) -> UnconfirmedFinding | None:
     return None if job.challenge is None else job.challenge.support
 
 

@@ -29,7 +29,6 @@ class TurnProgress:
     audited_s: float | None = None
     acceptance: events.VersionAccepted | None = None
     settlement: events.TurnClosed | None = None
-    submission_number: int = 0  # Counts the submissions of the run, from 1.
     is_refused: bool = False
     is_deferred: bool = False
 
@@ -56,7 +55,6 @@ class RunProgress:
     lineage: list[int] = field(default_factory=lambda: [0])  # Surviving versions, oldest first.
     head_version: int = 0
     accepted_count: int = 0
-    submission_count: int = 0
     max_audit_backlog: int = 0
     max_challenge_backlog: int = 0
     is_paused: bool = False
@@ -92,9 +90,7 @@ class RunProgress:
                 turn.decided_s = now_s
                 self.pending_ids.discard(event.turn_id)
             case events.TurnSubmitted():
-                self.submission_count += 1
-                turn = self.turns[event.turn_id]
-                turn.submitted_s, turn.submission_number = now_s, self.submission_count
+                self.turns[event.turn_id].submitted_s = now_s
             case events.VersionAccepted():
                 self._apply_acceptance(event, now_s)
             case events.TurnAudited():

@@ -39,7 +39,7 @@ class BondWaivers:
         return self._challenge_ids.setdefault(key, challenge.challenge_id) == challenge.challenge_id
 
 
-async def judge_evidence(
+async def evaluate_challenge_evidence(
     worker: Worker,
     reader: VersionReader,
     job: Job,

@@ -19,7 +19,7 @@ from mirelay.validation.public_checks import measure_delta
 from mirelay.validation.public_limits import GateLimits
 from mirelay.validation.secret_sample import select_evaluation_indices
 from mirelay.validator.audits import Auditor
-from mirelay.validator.evidence import BondWaivers, judge_evidence
+from mirelay.validator.evidence import BondWaivers, evaluate_challenge_evidence
 from mirelay.validator.findings import convert_attack_rates, convert_error, convert_finding
 from mirelay.validator.gradients import GradientCache
 from mirelay.validator.terms import Terms, TermsReader
@@ -108,7 +108,9 @@ class JobRunner:
             reason = convert_finding(worker.runner.task, finding)
             return reason is not None, reason or Reason("no_harm")
         try:
-            rates = await judge_evidence(worker, self._reader, job, text, terms, (parent, child))
+            rates = await evaluate_challenge_evidence(
+                worker, self._reader, job, text, terms, (parent, child)
+            )
         except EvidenceError as error:
             return False, convert_error("invalid_evidence", error)
         is_supported = rates.is_upheld or self._waivers.grant_waiver(job, rates)

@@ -7,11 +7,13 @@ from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.events import Event
 from mirelay.protocol.network import Role
 from mirelay.protocol.reasons import Reason
-from mirelay.protocol.records import Suspicion, Turn
+from mirelay.protocol.records import Turn, UnconfirmedFinding
 from mirelay.protocol.subjects import require_subject
 
 
-def can_confirm(state: LedgerState, turn: Turn, suspicion: Suspicion, validator_index: int) -> bool:
+def can_confirm(
+    state: LedgerState, turn: Turn, suspicion: UnconfirmedFinding, validator_index: int
+) -> bool:
     """A validator confirms its own finding only if no other exists, or none has answered."""
     return (
         validator_index != suspicion.validator_index

@@ -10,7 +10,7 @@ from mirelay.protocol import commands, events
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.events import Event
 from mirelay.protocol.reasons import Reason, Reasons
-from mirelay.protocol.records import Challenge, Outcome, Suspicion, Turn, TurnState, Undo
+from mirelay.protocol.records import Challenge, Outcome, Turn, TurnState, UnconfirmedFinding, Undo
 from mirelay.protocol.subjects import require_subject
 
 
@@ -63,7 +63,7 @@ def report_challenge(
         )
     if not report.is_supported:
         return close_challenge(challenge, False, (report.finding,))
-    suspicion = Suspicion(validator_index, report.finding, state.time_ms)
+    suspicion = UnconfirmedFinding(validator_index, report.finding, state.time_ms)
     return [events.ChallengeSupported(challenge.challenge_id, challenge.turn_id, suspicion)]
 
 

@@ -6,7 +6,7 @@ from mirelay.ledger.state import LedgerState
 from mirelay.protocol import commands, events
 from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.events import Event
-from mirelay.protocol.records import Outcome, Suspicion, TurnState
+from mirelay.protocol.records import Outcome, TurnState, UnconfirmedFinding
 from mirelay.protocol.subjects import require_subject
 
 
@@ -33,4 +33,8 @@ def report_gate(
         return close_turn(
             state, turn, Outcome.REJECTED, finding.code, (finding,), forfeited=turn.deposit
         )
-    return [events.TurnRefused(turn.turn_id, Suspicion(validator_index, finding, state.time_ms))]
+    return [
+        events.TurnRefused(
+            turn.turn_id, UnconfirmedFinding(validator_index, finding, state.time_ms)
+        )
+    ]

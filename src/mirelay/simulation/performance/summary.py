@@ -18,7 +18,6 @@ from mirelay.simulation.history import (
     TurnTrained,
     UploadStarted,
 )
-from mirelay.simulation.performance.handoffs import HandoffSummary, summarize_handoffs
 from mirelay.simulation.performance.hardware import draw_cpu_speed, draw_link_factor
 from mirelay.simulation.performance.steps import compute_busy_share, list_kept_turns
 from mirelay.simulation.progress import RunProgress, TurnProgress
@@ -58,7 +57,6 @@ class SurgeSummary(msgspec.Struct, frozen=True):
 class PerformanceSummary(msgspec.Struct, frozen=True, kw_only=True):
     """journal/reference-details.md defines each field."""
 
-    handoffs: HandoffSummary
     honest_step_count: int
     surviving_step_count: int
     max_upload_bytes: int | None
@@ -85,7 +83,6 @@ def summarize_performance(
         _compute_slowest_quarter_ratio, scenario, honest_turns, history
     )
     return PerformanceSummary(
-        handoffs=summarize_handoffs(kept_turns, history),
         honest_step_count=sum(item.step_count for item in history.select_records(TurnTrained)),
         surviving_step_count=sum(item.step_count for item in trainings),
         max_upload_bytes=max(upload_sizes, default=None),
