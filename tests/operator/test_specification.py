@@ -107,7 +107,8 @@ def test_dry_run_estimates_a_day_and_writes_nothing(example_path, tmp_path):
     assert turn_count == pytest.approx(86_400 / 1.13, rel=0.02)
     assert estimate["reward_credits"] == 100 * turn_count
     bits_per_parameter = 32 * estimate["disk_bytes"] / turn_count / estimate["snapshot_bytes"]
-    assert bits_per_parameter == pytest.approx(2.25, rel=0.1)
+    assert bits_per_parameter == pytest.approx(2.25 + 32 / 128, rel=0.1)  # With checkpoints.
+    assert estimate["disk_bytes"] > turn_count * estimate["turn_bytes"]
     assert [path.name for path in tmp_path.iterdir()] == ["examples"]
 
 

@@ -1,5 +1,6 @@
 """The figures that `network init` reports. Importing this module does not import torch."""
 
+from mirelay.ledger.lineage import CHECKPOINT_INTERVAL
 from mirelay.protocol.api import SNAPSHOT_INTERVAL
 from mirelay.protocol.network import Parameters
 from mirelay.protocol.types import Message
@@ -29,7 +30,7 @@ class DailyEstimate(Message, frozen=True):
     """One full-size, fully paid turn per interval or per handoff, whichever is longer."""
 
     turn_count: int
-    disk_bytes: int  # On each replica.
+    disk_bytes: int  # Of segments and checkpoints, on each replica.
     traffic_bytes: int  # Sent by all replicas together.
     reward_credits: int
     turn_bytes: int
@@ -56,7 +57,7 @@ def estimate_day(
     download_bytes = snapshot_bytes + (SNAPSHOT_INTERVAL // 2 + followed_count) * turn_bytes
     return DailyEstimate(
         turn_count=turn_count,
-        disk_bytes=turn_count * turn_bytes,
+        disk_bytes=turn_count * (turn_bytes + snapshot_bytes // CHECKPOINT_INTERVAL),
         traffic_bytes=turn_count * (download_bytes + (node_count - 1) * turn_bytes),
         reward_credits=turn_count * parameters.max_reward,
         turn_bytes=turn_bytes,

@@ -1,6 +1,5 @@
 """Copies versions to a mirror. It is an anonymous client, so it can obtain only public files."""
 
-import logging
 import tempfile
 from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass
@@ -10,14 +9,14 @@ from pathlib import Path
 from mirelay.client import transfers
 from mirelay.client.mirrors import get_blob_key, get_weights_key
 from mirelay.client.network_client import NetworkClient
-from mirelay.ledger.lineage import is_checkpoint
+from mirelay.ledger.lineage import CHECKPOINT_INTERVAL, is_checkpoint
 from mirelay.operator.stores.object_store import ObjectStore
 from mirelay.protocol.api import MAX_PAGE_SIZE, SNAPSHOT_INTERVAL
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.records import Version
 from mirelay.protocol.types import BlobReference
 
-_logger = logging.getLogger(__name__)
+_SEARCHED_VERSION_COUNT = 2 * CHECKPOINT_INTERVAL  # For the snapshots of an earlier process.
 
 
 @dataclass(frozen=True)
@@ -66,11 +65,13 @@ class Publisher:
         self._client = client
         self._store = store
         self._next_version = 0
+        self._first_kept_version = 0
 
     async def publish_head(self) -> int:
         """Publish what a newcomer needs for the head, and return the head's version."""
         head = (await self._client.get_head()).version
         if self._next_version == 0:
+            self._first_kept_version = max(head - _SEARCHED_VERSION_COUNT, 0)
             for item in (await self._client.get_genesis()).frozen_blobs or ():
                 await self._publish_file(describe_blob(self._client, item.blob))
         if metric := (await self._client.get_steering()).metric:
@@ -81,15 +82,25 @@ class Publisher:
                 await self._publish_file(file)
             if version.version % SNAPSHOT_INTERVAL == 0:
                 await self._publish_file(await describe_weights(self._client, version))
-                await self._delete_snapshot(version.version - 2 * SNAPSHOT_INTERVAL)
+                await self._delete_old_snapshots(version.version)
             self._next_version = version.version + 1
         return head
 
-    async def _delete_snapshot(self, number: int) -> None:
-        """Checkpoints stay, because the store may also belong to the archive."""
-        async for version in iterate_versions(self._client, max(number, 0), number + 1):
-            if not is_checkpoint(version):
+    async def _delete_old_snapshots(self, head: int) -> None:
+        """Keep a snapshot until the segments after its successor are as large as it is.
+
+        Any link that can follow the head has downloaded it by then. Checkpoints stay, because the
+        store may also belong to the archive.
+        """
+        iterator = iterate_versions(self._client, self._first_kept_version, head + 1)
+        versions = [version async for version in iterator]
+        remaining_bytes = (await self._client.get_genesis()).weights.size_bytes
+        while versions and remaining_bytes > 0:
+            remaining_bytes -= sum(blob.size_bytes for blob in versions.pop().segments)
+        for version in versions[:-SNAPSHOT_INTERVAL]:
+            if version.version % SNAPSHOT_INTERVAL == 0 and not is_checkpoint(version):
                 await self._store.delete_object(get_weights_key(version))
+            self._first_kept_version = version.version + 1
 
     async def _publish_file(self, file: PublicFile) -> None:
         if not await self._store.contains(file.key):
