@@ -17,8 +17,12 @@ from tests.client.mock_network import MockNetwork
 from tests.contributor.scripted import CrashingContributor
 
 
-@pytest.mark.parametrize("snapshot_count", [3, 3.75])
-async def test_follower_counts_its_spilled_weights(tmp_path, monkeypatch, snapshot_count):
+@pytest.mark.parametrize(
+    ("snapshot_count", "has_session"), [(3, True), (3.75, True), (3, False)]
+)
+async def test_follower_counts_its_spilled_weights(
+    tmp_path, monkeypatch, snapshot_count, has_session
+):
     monkeypatch.setattr(spilling, "MIN_SPILL_BYTES", 1)
     directory, spill_counts, apply_segments = tmp_path / "weights", [], synchronizer.apply_segments
 
@@ -37,10 +41,10 @@ async def test_follower_counts_its_spilled_weights(tmp_path, monkeypatch, snapsh
         max_bytes = int(snapshot_count * snapshot_bytes)
         follower, bases = HeadTracker(client, directory, max_bytes), []
         for version in range(41):
-            await follower.obtain_version(version)
+            await follower.obtain_version(version, has_session=has_session)
             bases = [*bases[-1:], follower.head]  # A session holds its base until it rebases.
             assert follower.head.weights_hash == mock.versions[version].weights_hash
-    assert max(spill_counts) == 2
+    assert max(spill_counts) == (2 if has_session else 0)
 
 
 async def test_own_files_count_as_available_disk_space(tmp_path, monkeypatch):

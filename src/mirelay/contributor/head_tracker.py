@@ -19,16 +19,22 @@ class HeadTracker:
     head: HeldVersion  # Set by the first `obtain_version`.
 
     def __init__(self, client: NetworkClient, directory: Path, max_disk_bytes: int | None) -> None:
+        self._directory, self._has_session = directory, False
         self.synchronizer = WeightsSynchronizer(
             client,
             directory,
             max_disk_bytes=max_disk_bytes,
-            copy_weights=lambda weights: spill_weights(weights, directory) or weights.copy(),
+            copy_weights=self._copy_weights,
             count_copy_bytes=count_spilled_bytes,
         )
 
-    async def obtain_version(self, version: int) -> None:
-        """Nothing may read `head` meanwhile: a large one moves to a file and yields its memory."""
+    async def obtain_version(self, version: int, *, has_session: bool = False) -> None:
+        """With `has_session`, a large `head` moves to a file, so nothing may read it meanwhile."""
+        self._has_session = has_session
         weights = await self.synchronizer.get_weights(version)
         (record,) = await self.synchronizer.get_lineage(version, 1)
         self.head = HeldVersion(version, record.weights_hash, weights)
+
+    def _copy_weights(self, weights: Weights) -> Weights:
+        """Without a training session, memory has room for two versions."""
+        return (self._has_session and spill_weights(weights, self._directory)) or weights.copy()

@@ -138,7 +138,8 @@ class Contributor(Worker):
     async def obtain_version(self, version: int) -> None:
         if self.core.reply is not None and self.core.reply.head is not None:
             self.head_tracker.synchronizer.add_record(self.core.reply.head)
-        await self.head_tracker.obtain_version(version)
+        has_session = self.has_trainer and self.trainer.has_session
+        await self.head_tracker.obtain_version(version, has_session=has_session)
 
     async def start_session(self, turn: Turn) -> TurnBudget:
         self._saved_hash = None

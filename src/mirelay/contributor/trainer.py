@@ -192,6 +192,10 @@ class Trainer:
         self.discard_turn()
         return budget
 
+    @property
+    def has_session(self) -> bool:
+        return hasattr(self, "session")
+
     def start_session(self, head: HeldVersion, terms: TurnTerms) -> TurnBudget:
         self.discard_turn()
         verify_training_backend(self.runner, head.weights, self.dataset)
@@ -285,7 +289,7 @@ class Trainer:
             del shrunk
 
     def discard_turn(self) -> None:
-        if hasattr(self, "session"):
+        if self.has_session:
             self.session.close()
         for name in ("session", "base", "_child"):
             vars(self).pop(name, None)
