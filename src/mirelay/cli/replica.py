@@ -9,6 +9,7 @@ import click
 from mirelay.cli.common import run_command
 from mirelay.cli.reissued_keys import keep_keys_option, require_reissued_keys
 from mirelay.cli.service_logging import log_format_option, use_log_format
+from mirelay.client.concurrency import run_until_first_exit
 from mirelay.consensus.errors import (
     LogCorruptionError,
     LogFormatError,
@@ -19,6 +20,7 @@ from mirelay.ledger.books import LedgerInvariantError
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.replica.disk.snapshot_database import UnusableSnapshotError
+from mirelay.replica.garbage_collection import collect_garbage_periodically
 from mirelay.replica.server import run_replica
 
 # With the default of 700, the objects of one entry survive several collections.
@@ -45,9 +47,11 @@ def replica(config: Path, is_loss_accepted: bool, should_keep_keys: bool, log_fo
     if is_loss_accepted and not should_keep_keys:
         require_reissued_keys(settings)
     gc.set_threshold(_GC_THRESHOLD)
+    gc.freeze()
     while True:
         try:
-            run_command(run_replica(settings, is_loss_accepted=is_loss_accepted))
+            server = run_replica(settings, is_loss_accepted=is_loss_accepted)
+            run_command(run_until_first_exit(server, collect_garbage_periodically()))
             return
         except UnusableSnapshotError as error:
             _logger.warning("Starting again without the %s", error)
