@@ -17,9 +17,7 @@ from tests.client.mock_network import MockNetwork
 from tests.contributor.scripted import CrashingContributor
 
 
-@pytest.mark.parametrize(
-    ("snapshot_count", "has_session"), [(3, True), (3.75, True), (3, False)]
-)
+@pytest.mark.parametrize(("snapshot_count", "has_session"), [(3, True), (3.75, True), (3, False)])
 async def test_follower_counts_its_spilled_weights(
     tmp_path, monkeypatch, snapshot_count, has_session
 ):
