@@ -10,7 +10,8 @@ import pytest
 import torch
 
 from mirelay.protocol.pay import LEVEL_MICROS
-from mirelay.tasks.metric.metric import create_euclidean_metric
+from mirelay.tasks.metric.factor import create_diagonal_factor
+from mirelay.tasks.metric.metric import Metric, TensorMetric, create_euclidean_metric
 from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.delta_history import DeltaHistory
 from mirelay.validation.scoring import Measurement, measure_turn
@@ -18,6 +19,7 @@ from mirelay.validation.secret_gradient import compute_secret_gradient
 from tests.tasks.example_tasks import MaskedAutoencoderTask, VectorDataset
 from tests.validation.growing_chain import GrowingChain
 from tests.validation.offline_chain import ClusterDataset, ClusterTask
+from tests.validator.random_chain import RandomChain
 
 MEASUREMENT = Measurement(
     sketch=None,
@@ -82,6 +84,24 @@ def test_noise_copies_and_averages_earn_little(chain):
     names = "noise", "replay", "obfuscated-copy", "checkpoint-averaging", "extrapolation"
     results = [chain.run_cheater_turn(name, is_probe=True) for name in names * 4]
     assert mean(result.credits for result in results) < compute_honest_pay(chain) / 5
+
+
+@pytest.mark.parametrize(("is_sgd", "expected_cosine"), [(False, 1), (True, 0)])
+def test_deltas_of_sgd_are_new_although_they_share_their_steepest_direction(
+    tmp_path, is_sgd, expected_cosine
+):
+    """F1275: such turns counted as repetitions, and earned almost nothing."""
+    manifest = RandomChain(tmp_path).runner.manifest
+    curvatures = np.ones(manifest.parameter_count, np.float32)
+    curvatures[0] = 1e4
+    columns = create_diagonal_factor(torch.from_numpy(curvatures))
+    metric = Metric(manifest, {"weight": TensorMetric(columns=columns)})
+    deltas = np.random.default_rng(0).standard_normal((2, len(curvatures)), np.float32)
+    deltas[:, 0] = 100
+    history = DeltaHistory(len(curvatures), 0, is_sgd=is_sgd)
+    first, second = (history.create_sketch(metric, delta).whitened for delta in deltas)
+    assert np.corrcoef(first, second)[0, 1] == pytest.approx(expected_cosine, abs=0.1)
+    assert np.linalg.norm(first) == pytest.approx(1e4, rel=0.01)
 
 
 class RareErrorDataset(ClusterDataset):

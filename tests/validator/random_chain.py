@@ -20,7 +20,7 @@ from tests.ledger.driver import OPERATOR, WINDOW_MS, LedgerDriver
 
 _PARAMETER_COUNT = 8192
 _EXAMPLE_COUNT = 128
-_LIMITS = SimpleNamespace(slope_deviation=0)
+_LIMITS = SimpleNamespace(slope_deviation=0, step_count=1)
 _GRADIENT = np.full(_PARAMETER_COUNT, -1 / _PARAMETER_COUNT, np.float32)
 
 
@@ -35,7 +35,7 @@ class _SignDataset:
 class _LinearTask:
     """The loss falls with the mean weight, so every delta stays downhill for ever."""
 
-    recipe = TrainingRecipe()
+    recipe = TrainingRecipe(torch.optim.SGD)
 
     def create_model(self):
         return torch.nn.Linear(_PARAMETER_COUNT, 1, bias=False)
@@ -105,11 +105,13 @@ class RandomChain:
     def revert_version(self, version):
         self.driver.send(OPERATOR, commands.RevertVersion(version, ""))
 
-    async def score_delta(self, auditor, delta):
+    async def score_delta(self, auditor, delta, recipe=None):
         turn, versions = self.append_delta(delta)
         loss = self.runner.task.compute_losses
         gradient = SecretGradient(
             _GRADIENT, np.arange(_EXAMPLE_COUNT), anchor=versions[0], compute_losses=loss
         )
-        report = await auditor.audit_turn(turn, self, versions, _LIMITS, self.metric, gradient)
+        report = await auditor.audit_turn(
+            turn, self, versions, _LIMITS, self.metric, gradient, recipe
+        )
         return report.score_micros

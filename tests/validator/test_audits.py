@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.ledger import lineage
+from mirelay.tasks.training.recipe import RecipeSettings
 from mirelay.validation import delta_history
 from tests.validator.random_chain import RandomChain
 
@@ -30,6 +31,14 @@ async def test_no_combination_of_undone_deltas_is_paid(chain, event):
     honest_score = await chain.score_delta(auditor, chain.draw_delta())
     for delta in deltas[8] + 4 * chain.draw_delta(0), sum(deltas[9:]) / 5 + chain.draw_delta(0):
         assert await chain.score_delta(auditor, delta) < honest_score / 10
+
+
+async def test_change_to_sgd_replays_the_history_into_its_own_file(chain):
+    deltas, auditor = chain.append_versions(8), await chain.start_auditor()
+    recipe = RecipeSettings(optimizer="task")
+    assert await chain.score_delta(auditor, sum(deltas), recipe) == 0
+    assert await chain.score_delta(auditor, chain.draw_delta(), recipe) > 0
+    assert chain.path.with_name("deltas-sgd.sqlite").exists()
 
 
 async def test_history_keeps_only_the_newest_directions(chain, monkeypatch):

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+from torch.utils.dlpack import from_dlpack
 
 from mirelay.tasks.metric.metric import Metric
 from mirelay.weights.model_weights import FloatArray
@@ -44,7 +45,10 @@ class DeltaHistory:
     An existing file keeps its seed. With a file, the memory does not grow with the versions.
     """
 
-    def __init__(self, parameter_count: int, seed: int, path: Path | str = ":memory:") -> None:
+    def __init__(
+        self, parameter_count: int, seed: int, path: Path | str = ":memory:", is_sgd: bool = False
+    ) -> None:
+        self._is_sgd = is_sgd
         self._database = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
         self._database.executescript(_SCHEMA)
         self._database.execute("INSERT OR IGNORE INTO seeds VALUES (0, ?)", (seed,))
@@ -55,9 +59,21 @@ class DeltaHistory:
     def close(self) -> None:
         self._database.close()
 
+    def derive_direction(self, metric: Metric, delta: FloatArray) -> FloatArray:
+        """Return the direction that is scored, which has the norm of `delta`.
+
+        A few steep directions, common to all turns, dominate a delta of SGD. Preconditioning it
+        exposes what its examples add (journal/plateau-pay.md).
+        """
+        if not self._is_sgd:
+            return delta
+        direction, norm = metric.multiply_vector(delta, -1), metric.compute_norm(from_dlpack(delta))
+        return direction.mul_(norm / (metric.compute_norm(direction) or 1)).numpy()
+
     def create_sketch(self, metric: Metric, delta: FloatArray) -> Sketch:
         signature = np.packbits(self._project_vector(delta, _SIGNATURE_BIT_COUNT) > 0).tobytes()
-        return Sketch(self._project_vector(metric.multiply_vector(delta, 0.5).numpy()), signature)
+        whitened = metric.multiply_vector(self.derive_direction(metric, delta), 0.5)
+        return Sketch(self._project_vector(whitened.numpy()), signature)
 
     def project_gradient(self, metric: Metric, gradient: FloatArray) -> FloatArray:
         """Return a vector whose product with `Sketch.whitened` estimates that with the delta."""

@@ -87,7 +87,7 @@ def measure_turn(
                 runner, anchor, secret_data, generator, example_count=count
             )
     delta = child.parameters - parent.parameters
-    sketch = history.create_sketch(metric, delta)
+    sketch, delta = history.create_sketch(metric, delta), history.derive_direction(metric, delta)
     basis = history.load_basis(sketch, parent_version)
     gram = basis @ basis.T + _RIDGE * np.eye(len(basis))
     repeated = np.linalg.solve(gram, basis @ sketch.whitened) @ basis

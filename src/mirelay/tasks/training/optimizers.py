@@ -4,12 +4,13 @@ import math
 
 import torch
 from torch import Tensor, nn
-from torch.optim import AdamW, Optimizer
+from torch.optim import SGD, AdamW, Optimizer
 
 from mirelay.tasks.compute.backend import Backend
 from mirelay.tasks.task import Task
 from mirelay.tasks.training.muon import MOMENTUM, Muon
 from mirelay.tasks.training.recipe import RecipeSettings
+from mirelay.weights.manifest import Manifest, TensorRole
 
 _VARIANCE_DECAY = 0.95
 _EPSILON = 1e-8
@@ -42,6 +43,23 @@ def create_optimizer(
         for group in optimizer.param_groups:
             group["lr"] = recipe.learning_rate * (group["lr"] / max_rate)
     return optimizer
+
+
+def get_task_learning_rate(task: Task, manifest: Manifest) -> float:
+    """Return the highest rate of the task's own optimizer."""
+    return max(float(group["lr"]) for group in _inspect_optimizer(task, manifest).param_groups)
+
+
+def uses_plain_sgd(task: Task, recipe: RecipeSettings, manifest: Manifest) -> bool:
+    return recipe.optimizer == "task" and isinstance(_inspect_optimizer(task, manifest), SGD)
+
+
+def _inspect_optimizer(task: Task, manifest: Manifest) -> Optimizer:
+    """Create the task's own optimizer for parameters that occupy no memory."""
+    specs = manifest.get_specs(TensorRole.PARAMETER)
+    return task.recipe.create_optimizer(
+        [nn.Parameter(torch.zeros(()).expand(spec.shape)) for spec in specs]
+    )
 
 
 def _create_adamw(parameters: list[Tensor]) -> Optimizer:
