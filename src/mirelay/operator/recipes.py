@@ -106,6 +106,7 @@ async def _measure_recipe(
     from mirelay.tasks.metric.metric import create_euclidean_metric
     from mirelay.tasks.training.recipe_fitting import fit_recipe
     from mirelay.tasks.training.runner import ModelRunner
+    from mirelay.validation.rate_limit import limit_learning_rate
     from mirelay.validation.rate_steering import find_initial_rate
     from mirelay.validation.references import measure_limits
 
@@ -133,6 +134,9 @@ async def _measure_recipe(
         if recipe.is_preconditioned and "learning_rate" not in fields:
             rate = find_initial_rate(runner, recipe, head, metric, dataset, generator)
             recipe = msgspec.structs.replace(recipe, learning_rate=rate)
+        recipe = limit_learning_rate(
+            runner, recipe, head, status.version, dataset, is_specified="learning_rate" in values
+        )
         old = decode_limits(previous.steering.limits_json or previous.calibration_json)
         batch_ratio = previous.recipe.batch_size / recipe.batch_size
         limits = measure_limits(
@@ -160,9 +164,11 @@ async def _measure_recipe(
 
 def _resolve_task_rate(revision: _Revision, task: Task) -> _Revision:
     """Return an equivalent revision that names the highest rate of the task's own optimizer."""
-    parameters = [item for item in task.create_model().parameters() if item.requires_grad]
-    groups = task.recipe.create_optimizer(parameters).param_groups
-    rate = max(float(group["lr"]) for group in groups)
+    # Imported here, because they load torch.
+    from mirelay.tasks.training.optimizers import get_task_learning_rate
+    from mirelay.tasks.training.runner import ModelRunner
+
+    rate = get_task_learning_rate(task, ModelRunner(task).manifest)
     limits = decode_limits(revision.steering.limits_json or revision.calibration_json)
     limits = msgspec.structs.replace(limits, learning_rate=rate)
     recipe = msgspec.structs.replace(revision.recipe, learning_rate=rate)

@@ -25,12 +25,13 @@ from mirelay.tasks.metric.measurement import measure_metric
 from mirelay.tasks.metric.metric import Metric
 from mirelay.tasks.training.recipe import RecipeSettings, create_recipe
 from mirelay.tasks.training.recipe_fitting import fit_recipe
+from mirelay.validation.public_limits import GateLimits
+from mirelay.validation.rate_limit import limit_learning_rate
 from mirelay.validation.rate_steering import METRIC_EXAMPLE_COUNT, find_initial_rate
 from mirelay.validation.references import measure_limits
 from mirelay.weights.model_weights import Array, FloatArray, Weights
 
 _FIRST_METRIC_EXAMPLE_COUNT = 256  # Only version 0 is trained in that metric.
-_PRETRAINED_EPOCH_COUNT = 2  # More can take ten minutes (journal/version-0.md).
 _MAX_HEAD_EXAMPLE_COUNT = 4096  # With more, version 0 trains the other layers too.
 _RATE_COST, _LIMITS_COST, _TYPICAL_EPOCH_COUNT = 1536, 1280, 3  # Typical values, for the progress.
 
@@ -67,12 +68,16 @@ class ModelFitter:
         # bfloat16 can hide the reference turn's delta.
         backend = runner.evaluation_backend
         runner.evaluation_backend = Backend(backend.device)
-        arguments = runner, recipe, metric, weights, 0, self._secret_data, generator
         bits = self._derive_parameters().bits_per_parameter
-        limits = self._run_phase(
-            "Measuring the gate's limits",
-            _LIMITS_COST,
-            lambda: measure_limits(*arguments, step_count=step_count, bits_per_parameter=bits),
+
+        def measure_gate_limits() -> tuple[RecipeSettings, GateLimits]:
+            data, is_specified = self._secret_data, "learning_rate" in self._specification.recipe
+            safe = limit_learning_rate(runner, recipe, weights, 0, data, is_specified=is_specified)
+            arguments = runner, safe, metric, weights, 0, data, generator
+            return safe, measure_limits(*arguments, step_count=step_count, bits_per_parameter=bits)
+
+        recipe, limits = self._run_phase(
+            "Measuring the gate's limits", _LIMITS_COST, measure_gate_limits
         )
         runner.evaluation_backend = backend
         return InitialModel(
@@ -113,9 +118,6 @@ class ModelFitter:
         max_step_count = math.ceil(
             self._training_share * self._specification.count_initial_steps(step_count, turn_s)
         )
-        if is_pretrained and self._specification.initial_training_seconds is None:
-            epoch_step_count = math.ceil(len(indices) / recipe.batch_size)
-            max_step_count = min(max_step_count, _PRETRAINED_EPOCH_COUNT * epoch_step_count)
         example_count = min(max_step_count * recipe.batch_size, _TYPICAL_EPOCH_COUNT * len(indices))
         return recipe, *self._run_training_phase(
             "Training version 0",
