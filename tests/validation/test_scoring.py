@@ -47,6 +47,7 @@ MEASUREMENT = Measurement(
         ({"projection_error": math.sqrt(8)}, 2),
         ({"cosine": 0.9}, 0),
         ({"span_cosine": 0.96}, 0),
+        ({"span_cosine": 0.7, "max_span_cosine": 0.6}, 0),
         ({"parent_slope": -6.0}, 0),
         ({"parent_deviation": 8.0}, 3),
         ({"parent_deviation": 8.0, "reference_deviation": 0.0}, 6),

@@ -34,9 +34,9 @@ async def test_no_combination_of_undone_deltas_is_paid(chain, event):
 
 
 async def test_change_to_sgd_replays_the_history_into_its_own_file(chain):
-    deltas, auditor = chain.append_versions(8), await chain.start_auditor()
+    deltas, auditor = chain.append_versions(60), await chain.start_auditor()
     recipe = RecipeSettings(optimizer="task")
-    assert await chain.score_delta(auditor, sum(deltas), recipe) == 0
+    assert await chain.score_delta(auditor, sum(deltas[:30]), recipe) == 0
     assert await chain.score_delta(auditor, chain.draw_delta(), recipe) > 0
     assert chain.path.with_name("deltas-sgd.sqlite").exists()
 

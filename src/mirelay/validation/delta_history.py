@@ -15,6 +15,7 @@ from mirelay.weights.model_weights import FloatArray
 RECENT_VERSION_COUNT = 16
 MAX_UNDONE_COUNT = 256
 
+_SGD_VERSION_COUNT = 448  # SGD applies little of a scored direction, so that stays downhill.
 _KEPT_DIRECTION_COUNT = 512  # Each has 33 kB. An older one is recomputed if it is undone.
 _SKETCH_SIZE = 16384
 _SIGNATURE_BIT_COUNT = 512
@@ -48,7 +49,8 @@ class DeltaHistory:
     def __init__(
         self, parameter_count: int, seed: int, path: Path | str = ":memory:", is_sgd: bool = False
     ) -> None:
-        self._is_sgd = is_sgd
+        self.is_sgd = is_sgd
+        self._recent_count = _SGD_VERSION_COUNT if is_sgd else RECENT_VERSION_COUNT
         self._database = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
         self._database.executescript(_SCHEMA)
         self._database.execute("INSERT OR IGNORE INTO seeds VALUES (0, ?)", (seed,))
@@ -65,7 +67,7 @@ class DeltaHistory:
         A few steep directions, common to all turns, dominate a delta of SGD. Preconditioning it
         exposes what its examples add (journal/plateau-pay.md).
         """
-        if not self._is_sgd:
+        if not self.is_sgd:
             return delta
         direction, norm = metric.multiply_vector(delta, -1), metric.compute_norm(from_dlpack(delta))
         return direction.mul_(norm / (metric.compute_norm(direction) or 1)).numpy()
@@ -102,7 +104,7 @@ class DeltaHistory:
         return self._database.execute(
             "SELECT version, is_undone FROM deltas WHERE direction IS NULL "
             "AND (is_undone = 1 OR version BETWEEN ? AND ?) ORDER BY version",
-            (parent_version - RECENT_VERSION_COUNT + 1, parent_version),
+            (parent_version - self._recent_count + 1, parent_version),
         ).fetchall()
 
     def mark_undone(self, first_version: int, last_version: int) -> None:
@@ -131,7 +133,7 @@ class DeltaHistory:
         max_count = len(self._signs) // _PARAMETERS_PER_DIRECTION
         undone_count = min(MAX_UNDONE_COUNT, max_count)
         undone = self._find_nearest(sketch, parent_version, undone_count, is_undone_only=True)
-        recent = range(parent_version, 0, -1)[: min(RECENT_VERSION_COUNT, max_count)]
+        recent = range(parent_version, 0, -1)[: min(self._recent_count, max_count)]
         versions = [*recent, *(version for _, version in undone)]
         query = f"SELECT direction FROM deltas WHERE version IN ({','.join('?' * len(versions))})"
         data = b"".join(row[0] or b"" for row in self._database.execute(query, versions))

@@ -24,6 +24,7 @@ from mirelay.weights.model_weights import Weights
 _SAMPLE_SIZE = 64
 _RIDGE = 0.001  # Added to the Gram matrix of unit deltas, which may be linearly dependent.
 _MAX_COSINE, _MAX_SPAN_COSINE = 0.85, 0.95
+_MAX_SGD_SPAN_COSINE = 0.6  # Sketches in an earlier metric explain less of a sum of old deltas.
 _MIN_DEVIATION_SHARE = 0.5  # Of the reference turn's. A smaller delta scores proportionally less.
 _PARENT_STANDARD_ERRORS = 1.5
 _MIN_OWN_EXAMPLE_COUNT, _OWN_ANCHOR_SHARE = 256, 0.25
@@ -47,10 +48,11 @@ class Measurement(NamedTuple):
     parent_deviation: float
     reference_deviation: float
     example_count: int
+    max_span_cosine: float = _MAX_SPAN_COSINE
 
     def compute_score_micros(self) -> int:
         error = math.hypot(self.deviation / math.sqrt(self.example_count), self.projection_error)
-        is_new = self.cosine < _MAX_COSINE and self.span_cosine < _MAX_SPAN_COSINE
+        is_new = self.cosine < _MAX_COSINE and self.span_cosine < self.max_span_cosine
         if not (is_new and self.deviation > 0):
             return 0
         # The gradient predates the latest turns, so it also favours any imitation of their effect.
@@ -127,4 +129,5 @@ def measure_turn(
         parent_deviation=float(parent_slopes.std()),
         reference_deviation=limits.slope_deviation,
         example_count=gradient.example_count,
+        max_span_cosine=_MAX_SGD_SPAN_COSINE if history.is_sgd else _MAX_SPAN_COSINE,
     )
