@@ -33,7 +33,8 @@ def limit_learning_rate(
     generator = np.random.default_rng(version)
     held_out, pool = np.split(generator.permutation(len(secret_data)), [_HELD_OUT_EXAMPLE_COUNT])
     head_losses = runner.compute_losses(head, secret_data, held_out)
-    held_out, head_losses = (item[np.isfinite(head_losses)] for item in (held_out, head_losses))
+    is_finite = np.isfinite(head_losses)
+    held_out, head_losses = held_out[is_finite], head_losses[is_finite]
 
     def is_harmful(trial: RecipeSettings, seed: int) -> bool:
         indices = np.random.default_rng(seed).permutation(pool)
