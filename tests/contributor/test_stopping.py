@@ -93,7 +93,7 @@ async def test_second_cancellation_ends_the_wait_and_none_interrupts_the_cleanup
 
 
 @pytest.mark.parametrize("signal_delay_s", [0, 0.05])
-async def test_step_that_the_stop_signal_fails_costs_no_credits(network, signal_delay_s):
+async def test_member_submits_if_the_stop_signal_fails_its_step(network, signal_delay_s):
     class SignalledContributor(OrderlyContributor):
         async def run_step(self):
             if len(self.step_versions) == 2 * MIN_STEP_COUNT:
@@ -105,10 +105,8 @@ async def test_step_that_the_stop_signal_fails_costs_no_credits(network, signal_
     def raise_child_error():
         raise ChildProcessError("The task's child process exited with -15.")
 
-    with contextlib.suppress(ChildProcessError):  # The contributor's exit repeats the error.
-        async with run_contributor(network, 0, SignalledContributor) as member:
-            settlement = await wait_for_settlement(network, member)
-    assert settlement == (Outcome.ABANDONED, 0)
+    async with run_contributor(network, 0, SignalledContributor) as member:
+        assert await wait_for_settlement(network, member) == (Outcome.PAID, 0)
 
 
 @pytest.mark.parametrize("method_name", ["verify_contribution", "take_turns"])

@@ -1,5 +1,6 @@
 """Files that are renamed, linked or only partly written when the client loads them."""
 
+import asyncio
 from types import SimpleNamespace
 
 import pytest
@@ -8,11 +9,13 @@ from msgspec import UNSET
 from mirelay.contributor import data_stamps
 from mirelay.tasks.task import TaskError
 from tests.contributor import test_changes_during_loading
+from tests.contributor.scripted import ScriptedContributor
 
 create_worker = test_changes_during_loading.create_worker
 
 CUSTOM_TASK = SimpleNamespace(name="regression", processor=UNSET)
 CHARACTER = "é".encode()
+TIMEOUT_S = 60
 
 
 def test_removal_below_a_directory_link_changes_the_stamps(tmp_path):
@@ -55,12 +58,62 @@ async def test_custom_task_with_a_photo_dataset_does_not_reload_unchanged_files(
     assert worker.trainer.dataset is dataset
 
 
-async def test_partly_written_file_is_an_error_until_it_is_complete(create_worker):
+async def start_failing_load(worker, caplog):
+    """Return the task of `load_trainer`, once it waits for the files."""
+    worker.data_retry_timeout_s = TIMEOUT_S
+    task = asyncio.create_task(worker.load_trainer())
+    async with asyncio.timeout(TIMEOUT_S):
+        while "may still be" not in caplog.text:
+            assert not task.done(), task.exception()
+            await asyncio.sleep(0.01)
+    return task
+
+
+@pytest.mark.parametrize("has_trainer", [False, True])
+@pytest.mark.parametrize("defect", ["partial_character", "too_few_examples", "missing_directory"])
+async def test_load_waits_for_unfinished_files(
+    create_worker, monkeypatch, caplog, has_trainer, defect
+):
+    monkeypatch.setattr("mirelay.contributor.trainer.get_min_example_count", lambda _: 4 * 128)
+    worker, paths = create_worker("next-byte")
+    directory, content = paths[0].parent, paths[0].read_bytes()
+    if has_trainer:
+        await worker.load_trainer()
+    if defect == "missing_directory":
+        directory.rename(directory.with_name("other"))
+    else:
+        paths[0].write_bytes(content + CHARACTER[:1] if defect == "partial_character" else b"")
+    task = await start_failing_load(worker, caplog)
+    if defect == "missing_directory":
+        directory.with_name("other").rename(directory)
+    else:
+        paths[0].write_bytes(content + CHARACTER)
+    await task
+    assert len(worker.trainer.indices) == 4 * 128
+
+
+async def test_invalid_file_that_no_longer_changes_is_an_error(create_worker):
     worker, paths = create_worker("next-byte")
     await worker.load_trainer()
+    worker.data_retry_timeout_s = 1
     paths[0].write_bytes(CHARACTER[:1])
     with pytest.raises(TaskError, match="as UTF-8 text"):
         await worker.load_trainer()
-    test_changes_during_loading.write_file(paths[0].parent, "next-byte", 0)
-    await worker.load_trainer()
-    assert len(worker.trainer.indices) == 4 * 128
+
+
+async def test_contributor_takes_its_turn_after_a_partly_written_dataset(network, caplog):
+    state, options = await network.create_account(), network.create_options()
+    content = options.data_path.read_bytes()
+    options.data_path.write_bytes(content[:5])
+
+    class DownloadingContributor(ScriptedContributor):
+        data_retry_timeout_s = TIMEOUT_S
+
+        async def send_poll(self):
+            if "may still be" in caplog.text and options.data_path.read_bytes() != content:
+                options.data_path.write_bytes(content)
+            return await super().send_poll()
+
+    receipts = await network.contribute(state, options, DownloadingContributor)
+    assert "may still be" in caplog.text
+    assert receipts[0].version == 1

@@ -43,6 +43,7 @@ _REFUND_CHECK_INTERVAL_S = 2.0
 # The leader holds a poll for up to one interval, and a lease lasts four from the previous poll.
 _RECONNECT_MARGIN_SHARE = 0.25  # Of that interval.
 _MIN_RECONNECT_MARGIN_MS = 250  # Otherwise one handshake delays a poll enough to cause the next.
+_STOP_SIGNAL_DELAY_S = 0.5  # A signal to the process group can end a task's child process first.
 
 _logger = logging.getLogger(__name__)
 
@@ -57,6 +58,8 @@ class Contributor(Worker):
     `on_receipt` receives each turn after its verdict and, if that is not final, again after its
     settlement. Subclasses may override the method of any effect.
     """
+
+    data_retry_timeout_s = 30.0
 
     def __init__(
         self,
@@ -74,6 +77,8 @@ class Contributor(Worker):
         self._runner = EffectRunner(self.core, self._execute_effect)
         self._on_receipt = on_receipt
         self._max_deposit = 0
+        self._trained_version: int | None = None  # The base of the last successful step.
+        self._has_failed_step = False
         self._saved_hash: str | None = None  # Of the session's newest checked result.
         self._max_hold_s = math.inf
 
@@ -150,8 +155,25 @@ class Contributor(Worker):
         return self._add_measurements(budget)
 
     async def run_step(self) -> None:
+        """A stop signal can also end a task's child processes. The earlier steps then suffice."""
+        is_optional = self._trained_version == (version := self.trainer.base.version)
+        if self._has_failed_step and is_optional:  # Steps continue until the stop is announced.
+            await asyncio.sleep(_STOP_CHECK_INTERVAL_S)
+            return
         await self.reject_excluded_examples()
-        await self.run_computation(self.trainer.run_step)
+        try:
+            await self.run_computation(self.trainer.run_step)
+            self._trained_version = version
+        except Exception as error:
+            machine = self.core.turn_machine
+            if not (is_optional and machine and machine.pacer and machine.pacer.has_enough_steps):
+                raise
+            if self.core.stop_mode is None:
+                await asyncio.sleep(_STOP_SIGNAL_DELAY_S)
+            if self.core.stop_mode is None:
+                raise
+            _logger.warning("Submitting without the last step, which failed: %r", error)
+            self._has_failed_step = True
 
     async def run_partial_step(self) -> None:
         await self.reject_excluded_examples()

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import functools
 import logging
 from collections.abc import Callable
@@ -15,6 +16,8 @@ import numpy as np
 from mirelay.client.metric_files import MetricFiles
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.task_files import fetch_task
+from mirelay.contributor.data_retries import retry_data_load
+from mirelay.contributor.data_stamps import read_data_stamps
 from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.head_tracker import HeadTracker
 from mirelay.contributor.pacing import TurnBudget
@@ -45,6 +48,7 @@ class Worker:
     """What a real turn and a practice turn share."""
 
     trainer: Trainer  # Set by `load_trainer`.
+    data_retry_timeout_s = 0.0  # An error of a load is final after so long without a change.
 
     def __init__(self, client: NetworkClient, device: Device, options: WorkOptions) -> None:
         use_single_arena()
@@ -78,18 +82,26 @@ class Worker:
 
     async def load_trainer(self) -> None:
         """Also select the unused examples, or raise `InsufficientDataError`."""
+        task = await fetch_task(self.client, self.device.directory.path)
+        timeout_s = self.data_retry_timeout_s
+
+        async def read_stamps() -> frozenset[int]:
+            with contextlib.suppress(TaskError, OSError):
+                return await asyncio.to_thread(read_data_stamps, task, self.options.data_path)
+            return frozenset()
+
+        async def load_first_dataset() -> None:
+            task_file = await self.check_options()
+            self.trainer = await self.run_computation(lambda: self.create_trainer(task, task_file))
+            await self._store_aliased_ids()
+            await self._select_examples()
+
         async with self._dataset_lock:
             if self.has_trainer:
-                await self.refresh_dataset()
+                await retry_data_load(self.refresh_dataset, read_stamps, timeout_s)
                 await self._select_examples()
             else:
-                task = await fetch_task(self.client, self.device.directory.path)
-                task_file = await self.check_options()
-                self.trainer = await self.run_computation(
-                    lambda: self.create_trainer(task, task_file)
-                )
-                await self._store_aliased_ids()
-                await self._select_examples()
+                await retry_data_load(load_first_dataset, read_stamps, timeout_s)
                 await self.measure_practice_budget()
                 self.has_trainer = True
 
