@@ -5,9 +5,11 @@
 REPORT and the initial model come from `mirelay simulate` on a real dataset. The result is one line
 of JSON. Its bounds count only training and transfers, so no framework can beat them. With
 --peer-directory, it also installs the real peer there and runs it, which needs Linux.
+If the run had no ideal relay, all rounds run, and only `accuracy_times_s` compares the times.
 """
 
 import argparse
+import dataclasses
 import itertools
 import json
 import os
@@ -25,6 +27,7 @@ from msgspec.structs import replace
 
 from benchmarks.peers.launcher import PEER_REQUIREMENTS
 from benchmarks.peers.training import PeerInputs, PeerTrainer
+from mirelay.operator.genesis.handoff_budget import derive_handoff_budget
 from mirelay.simulation.baselines.runs import load_test_set
 from mirelay.simulation.baselines.summary import LossPoint, find_time_to_loss, get_primary_target
 from mirelay.simulation.json_files import load_json
@@ -32,8 +35,9 @@ from mirelay.simulation.observers.scoring import ScoringSet
 from mirelay.simulation.performance.hardware import draw_link
 from mirelay.simulation.preparation import prepare_inputs
 from mirelay.simulation.report import Report
-from mirelay.weights.model_weights import Weights, average_weights
+from mirelay.weights.model_weights import average_weights
 
+_GAIN_SHARES = (0.5, 0.75, 0.9)  # Of the accuracy that Mirelay's run added to version 0.
 _EXTRA_ROUND_FACTOR = 1.25  # A real run's step counts differ slightly from those of the bound.
 # The peers listen on fixed ports and leave daemons behind, so each gets namespaces of its own.
 _ISOLATION_COMMAND = (
@@ -54,6 +58,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--rate-factor", type=float, default=1.0, help="scales the recipe's learning rate")
     add("--time-factor", type=float, default=1.0, help="scales the time limit of a round")
     add("--epoch-factor", type=float, default=1.0, help="scales the epoch limit of a round")
+    add("--server-rate", type=float, default=1.0, help="scales the mean of a round's deltas")
+    add("--cache", type=Path, help="keeps the frozen layers' outputs for further runs")
     add("--max-round-count", type=int, default=1000)
     add("--all-rounds", action="store_true", help="continues beyond the target loss, for a plot")
     return parser.parse_args()
@@ -72,7 +78,7 @@ def install_peer(name: str, directory: Path) -> Path:
 
 def iterate_ideal_versions(inputs: PeerInputs) -> Iterator[TimedVersion]:
     """Train one client after another, on a clock that counts only the slowest of each round."""
-    trainer, time_s, tensors = PeerTrainer(inputs), 0.0, inputs.weights.get_tensors()
+    trainer, time_s, tensors = PeerTrainer(inputs), 0.0, inputs.weights.omit_frozen().get_tensors()
     yield time_s, tensors
     for round_index in range(inputs.max_round_count):
         results = [
@@ -80,10 +86,9 @@ def iterate_ideal_versions(inputs: PeerInputs) -> Iterator[TimedVersion]:
             for index in range(inputs.client_count)
         ]
         counts = [result.example_count for result in results]
-        tensors = {
-            name: np.average([item.tensors[name] for item in results], 0, counts).astype(old.dtype)
-            for name, old in tensors.items()
-        }
+        for name, old in (tensors := dict(tensors)).items():
+            mean = np.average([item.tensors[name] for item in results], 0, counts)
+            tensors[name] = (old + inputs.server_rate * (mean - old)).astype(old.dtype)
         time_s += max(result.duration_s for result in results)
         yield time_s, tensors
 
@@ -92,6 +97,8 @@ def iterate_real_versions(
     inputs: PeerInputs, name: str, bin_directory: Path, round_count: int, has_links: bool
 ) -> Iterator[TimedVersion]:
     with tempfile.TemporaryDirectory() as directory:
+        paths = inputs.collection_paths[: (round_count + 1) * inputs.client_count]
+        inputs = dataclasses.replace(inputs, collection_paths=paths)
         Path(directory, "inputs.pickle").write_bytes(pickle.dumps(inputs))
         settings = [name, bin_directory, directory, round_count, int(has_links)]
         command = [sys.executable, "-m", "benchmarks.peers.launcher", *map(str, settings)]
@@ -107,11 +114,12 @@ def score_until_loss(
     curve, recent, start_s = [], [], None
     for version, (time_s, tensors) in enumerate(versions):
         start_s = time_s if start_s is None else start_s
-        weights = Weights.from_tensors(inputs.weights.manifest, tensors)
+        weights = inputs.create_weights(tensors)
         recent = [*recent, weights][-inputs.recipe.count_export_versions(version) :]
         scores = [test_set.score_weights(item) for item in (weights, average_weights(recent))]
         score = min(scores, key=lambda item: item.test_loss)
-        curve.append(LossPoint(version, time_s - start_s, *score))
+        metrics = max((item.metrics for item in scores), key=lambda item: item.get("accuracy", 0))
+        curve.append(LossPoint(version, time_s - start_s, score.test_loss, metrics))
         if score.test_loss <= target_loss:
             break
     return curve
@@ -132,11 +140,27 @@ def add_transfers(curve: list[LossPoint], inputs: PeerInputs, is_cyclic: bool) -
     ]
 
 
+def compare_accuracy_times(curves: dict[str, list[LossPoint]]) -> dict[str, dict]:
+    """Return each curve's time to each accuracy that is a share of Mirelay's gain."""
+    if "accuracy" not in curves["mirelay_s"][0].metrics:
+        return {}
+    errors = {
+        key: [replace(point, test_loss=1 - point.metrics["accuracy"]) for point in curve]
+        for key, curve in curves.items()
+    }
+    first, *_, last = (point.test_loss for point in errors["mirelay_s"])
+    return {
+        f"{1 - error:.4f}": {key: find_time_to_loss(curve, error) for key, curve in errors.items()}
+        for error in (first + share * (last - first) for share in _GAIN_SHARES)
+    }
+
+
 def measure_peer(arguments: argparse.Namespace, report: Report, directory: Path) -> dict:
-    scenario, target = report.scenario, get_primary_target(report.progress_targets)
+    scenario, targets = report.scenario, report.progress_targets
     prepared = prepare_inputs(scenario, directory, arguments.initial_model)
     recipe, is_cyclic = prepared.model.recipe, arguments.peer == "flare"
-    depth = prepared.specification.create_uncalibrated_parameters().pipeline_depth
+    model = prepared.model
+    budget = derive_handoff_budget(prepared.specification, model.weights.manifest, model.step_ms)
     inputs = PeerInputs(
         scenario,
         replace(
@@ -147,24 +171,31 @@ def measure_peer(arguments: argparse.Namespace, report: Report, directory: Path)
         prepared.model.weights,
         prepared.contributor_data.collection_paths,
         round_seconds=arguments.time_factor * scenario.turn_seconds,
-        client_count=1 if is_cyclic else depth,
+        client_count=1 if is_cyclic else budget.parameters.pipeline_depth,
+        metric_blob=model.metric_blob,
+        server_rate=arguments.server_rate,
+        cache_path=(arguments.cache or directory / "prefix-cache.sqlite").resolve(),
     )
-    loss, test_set = target.test_loss, load_test_set(scenario, prepared.baseline_inputs)
+    loss = get_primary_target(targets).test_loss if targets else -np.inf
+    test_set = load_test_set(scenario, prepared.baseline_inputs)
+    inputs.share_cache(test_set.task)
     versions = itertools.islice(iterate_ideal_versions(inputs), arguments.max_round_count + 1)
     bound = score_until_loss(versions, inputs, test_set, -np.inf if arguments.all_rounds else loss)
     curves = {"bound_loopback_s": bound, "bound_links_s": add_transfers(bound, inputs, is_cyclic)}
     if arguments.peer_directory is not None:
         bin_directory = install_peer(arguments.peer, arguments.peer_directory)
-        count = min(round(_EXTRA_ROUND_FACTOR * len(bound)), inputs.max_round_count)
+        count = round(_EXTRA_ROUND_FACTOR * len(bound))
+        count = min(count, inputs.max_round_count, arguments.max_round_count)
         for key, has_links in (("real_loopback_s", False), ("real_links_s", True)):
             real = iterate_real_versions(inputs, arguments.peer, bin_directory, count, has_links)
             curves[key] = score_until_loss(real, inputs, test_set, loss)
     return {
-        "target_loss": loss,
-        "mirelay_s": target.elapsed_s,
+        "target_loss": loss if targets else None,
+        "mirelay_s": find_time_to_loss(report.loss_curve, loss),
+        "accuracy_times_s": compare_accuracy_times({"mirelay_s": report.loss_curve, **curves}),
         "round_count": len(bound) - 1,
         "last_loss": bound[-1].test_loss,
-        "bound_links_curve": msgspec.to_builtins(curves["bound_links_s"]),
+        **{f"{key[:-2]}_curve": msgspec.to_builtins(curve) for key, curve in curves.items()},
         **{key: find_time_to_loss(curve, loss) for key, curve in curves.items()},
     }
 
@@ -172,8 +203,8 @@ def measure_peer(arguments: argparse.Namespace, report: Report, directory: Path)
 def main() -> None:
     arguments = parse_arguments()
     report = load_json(arguments.report, Report)
-    if not (report.progress_targets and report.scenario.dataset and report.scenario.links):
-        sys.exit(f"{arguments.report} needs an ideal relay, a real dataset and a [links] table.")
+    if not (report.scenario.dataset and report.scenario.links):
+        sys.exit(f"{arguments.report} needs a real dataset and a [links] table.")
     os.environ.update(report.scenario.create_training_environment())
     torch.set_num_threads(report.scenario.thread_count)
     with tempfile.TemporaryDirectory() as directory:

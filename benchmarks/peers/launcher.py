@@ -112,7 +112,7 @@ def main() -> None:
         subprocess.Popen([sys.executable, "-m", "benchmarks.peers.training", inputs_path, address])
     shutil.copytree(Path(__file__).with_name("apps"), directory, dirs_exist_ok=True)
     os.chdir(directory)
-    Path("initial.pickle").write_bytes(pickle.dumps(inputs.weights.get_tensors()))
+    Path("initial.pickle").write_bytes(pickle.dumps(inputs.weights.omit_frozen().get_tensors()))
     Path("output.log").touch()
     wait_until(lambda: all(map(Path.exists, addresses)))
     site_count = _CYCLIC_SITE_COUNT if name == "flare" else inputs.client_count
@@ -122,6 +122,7 @@ def main() -> None:
         HOME=directory,
         BENCHMARK_DIRECTORY=directory,
         SITE_COUNT=str(site_count),
+        SERVER_RATE=str(inputs.server_rate),
     )
     link = draw_link(inputs.scenario, inputs.weights.manifest.parameter_count, 0)
     asyncio.run(run_peer(name, site_count, link if int(has_links) else None, int(round_count)))

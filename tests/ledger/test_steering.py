@@ -42,6 +42,13 @@ def test_job_and_report_outlast_later_versions(driver):
     assert [driver.state.turns[item].steering_revision for item in turn_ids] == [0, 1]
 
 
+def test_job_outlasts_the_gate_timeout(driver):
+    add_versions(driver, 4)
+    jobs = JobTable(driver.state)
+    job = jobs.take_job(0, 0, KINDS)
+    assert jobs.record_poll(0, job.job_id, 2 * driver.state.parameters.gate_timeout_ms) == job
+
+
 @pytest.mark.parametrize(("step", "expected"), [(2, 8), (1 / 2, 1 / 32), (2.01, 1), (0.49, 1)])
 def test_rate_is_bounded_for_each_report_and_in_total(driver, step, expected):
     for _ in range(6):

@@ -1,6 +1,7 @@
 """Federated averaging over direct messages, because `FedAvg.start` polls only every 3 s."""
 
 import itertools
+import os
 import time
 
 from flwr.app import Array, ArrayRecord, ConfigRecord, Message, MetricRecord, RecordDict
@@ -10,6 +11,7 @@ from flwr.serverapp.strategy.strategy_utils import aggregate_arrayrecords
 from turn import SITE_COUNT, load_initial_tensors, save_version, train_collection
 
 POLL_INTERVAL_S = 0.1
+SERVER_RATE = float(os.environ["SERVER_RATE"])
 
 client = ClientApp()
 server = ServerApp()
@@ -54,5 +56,10 @@ def average_models(grid, context):
             for reply in list(grid.pull_messages(pending_ids)):
                 pending_ids.remove(reply.metadata.reply_to_message_id)
                 contents.append(reply.content)
-        weights = aggregate_arrayrecords(contents, "example_count")
-        save_version(decode_tensors(weights))
+        means = decode_tensors(aggregate_arrayrecords(contents, "example_count"))
+        tensors = {
+            name: (old + SERVER_RATE * (means[name] - old)).astype(old.dtype)
+            for name, old in decode_tensors(weights).items()
+        }
+        weights = encode_tensors(tensors)
+        save_version(tensors)

@@ -190,7 +190,8 @@ def _get_audit_block(turn: Turn) -> int:
 
 
 def _may_train(job: Job) -> bool:
-    return job.kind is JobKind.CHALLENGE and bool(job.challenge and job.challenge.evidence)
+    has_evidence = job.kind is JobKind.CHALLENGE and bool(job.challenge and job.challenge.evidence)
+    return has_evidence or job.kind is JobKind.STEERING
 
 
 def _get_unconfirmed_finding(job: Job) -> UnconfirmedFinding | None:

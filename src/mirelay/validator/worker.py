@@ -88,6 +88,18 @@ class PausableRunner(ModelRunner):
         return batch
 
 
+def fill_prefix_cache(
+    runner: ModelRunner, weights: Weights, dataset: Dataset, indices: Indices
+) -> None:
+    """Stop at the first batch that adds no entry, so that a restart evaluates only one."""
+    if cache := getattr(runner.task, "prefix_cache", None):
+        for batch in runner.load_batches(dataset, indices):
+            byte_count = cache.byte_count
+            runner.compute_batch_losses(weights, [batch], seed=0)
+            if cache.byte_count == byte_count:
+                return
+
+
 def _derive_sampling_key(secret_data: Dataset) -> bytes:
     """The dataset's fingerprint is public, so this hashes the content of some examples."""
     hasher = blake3(derive_key_context="mirelay secret samples")
@@ -159,14 +171,8 @@ class Worker:
         self.runner.compute_losses(weights, self.secret_data, indices)
 
     def fill_prefix_cache(self, weights: Weights) -> None:
-        """Stop at the first batch that adds no entry, so that a restart evaluates only one."""
-        if cache := getattr(self.runner.task, "prefix_cache", None):
-            indices = select_evaluation_indices(self.secret_data)
-            for batch in self.runner.load_batches(self.secret_data, indices):
-                byte_count = cache.byte_count
-                self.runner.compute_batch_losses(weights, [batch], seed=0)
-                if cache.byte_count == byte_count:
-                    return
+        indices = select_evaluation_indices(self.secret_data)
+        fill_prefix_cache(self.runner, weights, self.secret_data, indices)
 
     @contextmanager
     def pause_evaluation(self) -> Iterator[None]:

@@ -3,6 +3,7 @@
 import torch
 from torch import Tensor
 
+from mirelay.tasks.compute.cpu_kernels import multiply_matrices
 from mirelay.tasks.metric.factor import Factor, create_diagonal_factor, orthonormalize_columns
 
 # A larger covariance, such as a vocabulary's, keeps only its diagonal.
@@ -25,7 +26,8 @@ class CovarianceSum:
         self._sum = torch.zeros((size, size) if size <= max_dense_size else (size,))
 
     def add_rows(self, rows: Tensor) -> None:
-        self._sum += (rows.T @ rows if self._sum.ndim == 2 else rows.square().sum(dim=0)).cpu()
+        is_dense = self._sum.ndim == 2
+        self._sum += (multiply_matrices(rows.T, rows) if is_dense else rows.square().sum(0)).cpu()
 
     def compute_trace(self) -> float:
         return float(self._sum.trace() if self._sum.ndim == 2 else self._sum.sum())
