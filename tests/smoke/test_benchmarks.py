@@ -101,11 +101,12 @@ def test_serving(tmp_path):
         assert "Mbit/s" in replica.stdout.readline()
 
 
-@cover_benchmarks("memory_growth")
-def test_memory_growth(tmp_path):
-    arguments = shrink_scenario("scenarios/memory.toml", tmp_path, turn_count=40)
-    output = run_python("-m", "benchmarks.memory_growth", *arguments)
-    assert re.search(r"^\| replica-0 \| \d+", output, re.MULTILINE)
+@cover_benchmarks("long_chain")
+def test_long_chain(tmp_path):
+    arguments = shrink_scenario("scenarios/real/long-chain.toml", tmp_path)
+    output = run_python("-m", "benchmarks.long_chain", *arguments, "--interval-length=2")
+    for name in ("Versions a second", "Joining, s", "replica-2, MB"):
+        assert re.search(rf"^\| {name} \| \w.* \| \w", output, re.MULTILINE)
 
 
 @cover_benchmarks("offline_chain")
