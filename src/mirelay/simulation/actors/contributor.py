@@ -75,4 +75,5 @@ class UntrainedContributor(ActorContributor):
         pass
 
     async def cache_next_batch(self, *arguments: object, **options: object) -> bool:
+        await self.read_selection()  # Otherwise each poll invalidates the cache and restarts.
         return False
