@@ -16,10 +16,6 @@ class KeptTurn:
     records: list[TurnTrained]  # In order. Training that a restart discarded is omitted.
 
     @property
-    def step_count(self) -> int:
-        return sum(record.step_count for record in self.records)
-
-    @property
     def example_count(self) -> int:
         return self.records[-1].example_count
 
