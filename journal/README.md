@@ -151,6 +151,7 @@ list the open ones. [Fault schedules](fault-schedules.md) describes what the sim
 - [Dependency bounds](dependency-bounds.md): testing the lowest allowed versions.
 - [Library assumptions](library-assumptions.md): the code against its libraries' documentation.
 - [The design reviews](design-review.md): what was restructured, and what was left.
+- [Less code](less-code.md): lines by package, what was deleted, and why the source still grew.
 - [User journeys](user-journeys.md): the product, used from the manual alone.
 - [The manual](manual.md), [reference details](reference-details.md) and [exact rules](manual-details.md): what the docs leave out.
 - [Earlier figures](earlier-figures.md): measurements that left the manual, with their commands.
