@@ -24,14 +24,19 @@ def split_class_directories(settings: DatasetSettings, seed: int, output_directo
     labels = np.array(index.labels, np.int64)
     dataset = LabelledPhotoDataset(index.photo_hashes, labels, index.read_pixels)
     split = split_dataset(dataset, settings, seed)
-    subsets = {name: getattr(split, name) for name in ("training", "secret", "test")}
-    subsets["cheaters"] = split.cheater
-    subsets |= {f"collections/{number}": item for number, item in enumerate(split.collections)}
+    subsets = {name: getattr(split, name) for name in ("secret", "test")}
+    # The training set defines the network's classes, so it takes a photo of each that it lacks.
+    contributed = np.concatenate(split.collections)
+    class_labels, first_indices = np.unique(labels[contributed], return_index=True)
+    moved = contributed[first_indices[~np.isin(class_labels, labels[split.training])]]
+    collections = [item[~np.isin(item, moved)] for item in split.collections]
+    subsets |= {"training": np.concatenate([split.training, moved]), "cheaters": split.cheater}
+    subsets |= {f"collections/{number}": item for number, item in enumerate(collections)}
     for name, indices in subsets.items():
         for path in (os.fsdecode(index.paths[item]) for item in indices):
             (destination := output_directory / name / path).parent.mkdir(
                 parents=True, exist_ok=True
             )
             shutil.copyfile(source / path, destination)
-    sizes = {str(number): len(item) for number, item in enumerate(split.collections)}
+    sizes = {str(number): len(item) for number, item in enumerate(collections)}
     (output_directory / SIZES_FILE_NAME).write_text(json.dumps(sizes))
