@@ -10,8 +10,9 @@ from torch import Tensor
 def orthonormalize_columns(matrix: Tensor) -> Tensor:
     """Return the nearest such matrix. `qr` takes seconds if threads outnumber the free cores."""
     matrix = matrix.double()
-    values, vectors = torch.linalg.eigh(matrix.T @ matrix)
-    inverse_root: Tensor = vectors * values.clamp(min=1e-14 * values[-1:]).rsqrt() @ vectors.T
+    values, vectors = torch.linalg.eigh((matrix.T @ matrix).nan_to_num(posinf=0, neginf=0))
+    values = values.clamp(min=1e-14 * values[-1:] + 1e-200)
+    inverse_root: Tensor = vectors * values.rsqrt() @ vectors.T
     return (matrix @ inverse_root).float()
 
 

@@ -13,6 +13,7 @@ from torch.nn import functional
 from torch.optim import Optimizer
 
 from mirelay.tasks.compute.backend import Backend
+from mirelay.tasks.metric.factor import orthonormalize_columns
 
 MOMENTUM = 0.8
 MAX_ORTHOGONALIZED_RANK = 256  # A matrix is wide if both of its dimensions are larger.
@@ -95,7 +96,7 @@ def clip_singular_values(
     if right_vectors is None:
         right_vectors = rows[:: len(rows) // rank][:rank].contiguous()
     # MPS lacks both decompositions, so they run on the CPU. `eigh` raises an error for NaN.
-    basis = torch.linalg.qr(_multiply(rows, right_vectors.T).float().cpu()).Q.to(matrix)
+    basis = orthonormalize_columns(_multiply(rows, right_vectors.T).cpu()).to(matrix)
     projection = _multiply(basis.T, rows).float()
     eigenvalues, rotation = torch.linalg.eigh(
         _multiply(projection, projection.T).cpu().nan_to_num(posinf=0, neginf=0)
