@@ -1,0 +1,21 @@
+# F1562: closed connections stayed in a replica's memory
+
+**Found by** the first attempt at the [long chain](../long-chain.md). A replica that was never restarted grew from 118 to 283 MB in 500 versions.
+
+**Wrong guess.** [Memory growth](../memory-growth.md) blamed RocksDB's write buffers. They have 8 MB.
+
+**Cause.** A thread logged `mallinfo2`, the collector's counts and a census of types. In 30 s, the memory in use rose by 24 MB and the `SSLProtocol` objects from 73 to 121,
+while the collector did not run once. A closed connection is part of a reference cycle, and has about 50 objects but 256 kB of buffers.
+The replica's threshold is 20,000 objects, so a full collection needs two million.
+
+| Option | Why not |
+|---|---|
+| The default threshold | It still counts objects, and it was raised because of its cost per entry. |
+| Collect only the young generations by time | A connection that is open during one collection is old afterwards. |
+| Break the cycles | They pass through tracebacks and asyncio's transports, and the next one would go unnoticed. |
+
+**Fix.** The replica freezes its imports, and runs a full collection every 15 s, or less often so that collections take at most 0.1% of the time.
+
+**Cost.** With 15,000 connections, a pause of 0.5 s every 500 s. That is arithmetic on an [earlier measurement](../overload.md).
+
+**Test.** `tests/replica/test_garbage_collection.py` checks the schedule, and the long chain measures the effect.
