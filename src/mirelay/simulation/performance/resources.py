@@ -22,6 +22,7 @@ from mirelay.simulation.history import History, HistoryWriter, ResourcesSampled,
 _SAMPLE_INTERVAL_S = 0.25
 _SAMPLES_PER_RECORD = 4
 _STORAGE_INTERVAL_S = 5.0
+_MAX_STORAGE_TIME_SHARE = 0.05
 
 
 class ResourceSummary(msgspec.Struct, frozen=True, kw_only=True):
@@ -70,12 +71,14 @@ def count_available_cores() -> int:
 async def monitor_storage(cluster: LocalCluster, history: HistoryWriter) -> NoReturn:
     """Record the size of each replica that runs on this machine."""
     while True:
+        start_s = time.monotonic()
         for index in [index for role, index in cluster.processes if role is Role.REPLICA]:
             directory = cluster.layout.get_data_directory(Role.REPLICA, index)
             with contextlib.suppress(FileNotFoundError):  # The replica has deleted a listed file.
                 byte_count = await asyncio.to_thread(_measure_directory, directory)
                 history.write_record(StorageMeasured(index, time.monotonic(), byte_count))
-        await asyncio.sleep(_STORAGE_INTERVAL_S)
+        duration_s = time.monotonic() - start_s  # It grows with the number of blobs.
+        await asyncio.sleep(max(_STORAGE_INTERVAL_S, duration_s / _MAX_STORAGE_TIME_SHARE))
 
 
 def _measure_directory(directory: Path) -> int:
