@@ -155,15 +155,21 @@ class Contributor(Worker):
         return self._add_measurements(budget)
 
     async def run_step(self) -> None:
-        """A stop signal can also end a task's child processes. The earlier steps then suffice."""
-        is_optional = self._trained_version == (version := self.trainer.base.version)
+        version = self.trainer.base.version
+        if await self._run_training(self.trainer.run_step, self._trained_version == version):
+            self._trained_version = version
+
+    async def run_partial_step(self) -> None:
+        await self._run_training(self.trainer.session.run_partial_step, is_optional=True)
+
+    async def _run_training(self, function: Callable[[], None], is_optional: bool) -> bool:
+        """Return False if a stop signal ended a task's child process, and earlier steps suffice."""
         if self._has_failed_step and is_optional:  # Steps continue until the stop is announced.
             await asyncio.sleep(_STOP_CHECK_INTERVAL_S)
-            return
+            return False
         await self.reject_excluded_examples()
         try:
-            await self.run_computation(self.trainer.run_step)
-            self._trained_version = version
+            await self.run_computation(function)
         except Exception as error:
             machine = self.core.turn_machine
             if not (is_optional and machine and machine.pacer and machine.pacer.has_enough_steps):
@@ -174,10 +180,8 @@ class Contributor(Worker):
                 raise
             _logger.warning("Submitting without the last step, which failed: %r", error)
             self._has_failed_step = True
-
-    async def run_partial_step(self) -> None:
-        await self.reject_excluded_examples()
-        await self.run_computation(self.trainer.session.run_partial_step)
+            return False
+        return True
 
     async def rebase_session(self) -> None:
         head, self.upload_progress = self.head_tracker.head, None
