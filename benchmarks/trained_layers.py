@@ -20,7 +20,6 @@ from mirelay.operator.genesis.fitting import ModelFitter
 from mirelay.operator.genesis.inputs import load_specified_task, load_training_inputs
 from mirelay.operator.genesis.phases import PhaseRunner
 from mirelay.operator.genesis.staging import stage_inputs
-from mirelay.operator.genesis.training import InitialTrainer
 from mirelay.protocol.steering import Steering
 from mirelay.tasks.compute.backend_selection import select_training_backend
 from mirelay.tasks.pretrained.tuning import list_blocks
@@ -78,15 +77,14 @@ def create_version_0(specification, inputs, kind):
     fitter = ModelFitter(specification, inputs, PhaseRunner(PhaseReporter().report_progress))
     if kind == "pretrained":
         recipe = create_recipe(inputs.runner.task, specification.recipe, is_pretrained=True)
-        return inputs.weights, *fitter.fit_optimizer(recipe, inputs.weights, kind)
+        return inputs.weights, *fitter.fit_optimizer(recipe, inputs.weights)
     recipe, weights, _ = fitter.fit_version_0(step_count=100)
-    recipe, metric = fitter.fit_optimizer(recipe, weights, kind)
+    recipe, metric = fitter.fit_optimizer(recipe, weights)
     if kind == "trained":
-        datasets = inputs.training_data, inputs.secret_data
         indices = np.random.default_rng(0).permutation(len(inputs.training_data))
-        trainer = InitialTrainer(inputs.runner, recipe, *datasets, metric)
+        trainer = fitter.create_trainer(recipe, weights)
         weights, _ = trainer.train_weights(weights, indices, max_step_count=2000)
-        recipe, metric = fitter.fit_optimizer(recipe, weights, kind)
+        recipe, metric = fitter.fit_optimizer(recipe, weights)
     return weights, recipe, metric
 
 

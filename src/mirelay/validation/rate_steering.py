@@ -79,7 +79,7 @@ def steer_recipe(
         sample = indices[:METRIC_EXAMPLE_COUNT]
         metric = measure_metric(runner, head, secret_data, sample, recipe.metric)
     if recipe.is_preconditioned and len(versions) > 1:
-        parabola = measure_parabola(runner, start, head, secret_data, indices)
+        parabola = _measure_parabola(runner, start, head, secret_data, indices[:_MAX_EXAMPLE_COUNT])
         # Version 0 is a mean of weights, so it lacks the noise that each later version has.
         if version <= STEERING_INTERVAL:
             parabola = parabola._replace(best_scale=max(parabola.best_scale, _LOW_SCALE))
@@ -103,7 +103,7 @@ def find_initial_rate(
         turn, held_out = generator.choice(len(secret_data), (2, size), replace=False)
         trial = replace(recipe, learning_rate=rate)
         trained = train_recipe_turn(runner, trial, [weights], 0, secret_data, turn, metric=metric)
-        curvature = measure_parabola(runner, weights, trained, secret_data, held_out).curvature
+        curvature = _measure_parabola(runner, weights, trained, secret_data, held_out).curvature
         multiplier = math.sqrt(_TRIAL_TARGET_CURVATURE / curvature) if curvature else 1.0
         rate *= min(max(multiplier, _MAX_MULTIPLIER**-2), _MAX_MULTIPLIER)
         if multiplier > 1 / _MAX_MULTIPLIER:
@@ -111,9 +111,9 @@ def find_initial_rate(
     return rate
 
 
-def measure_parabola(
+def _measure_parabola(
     runner: ModelRunner, start: Weights, end: Weights, dataset: Dataset, indices: Indices
 ) -> Parabola:
-    points, indices = (start, average_weights([start, end]), end), indices[:_MAX_EXAMPLE_COUNT]
+    points = start, average_weights([start, end]), end
     losses = (float(runner.compute_losses(item, dataset, indices).mean()) for item in points)
     return fit_parabola(*losses)

@@ -31,9 +31,10 @@ from mirelay.validation.rate_steering import METRIC_EXAMPLE_COUNT, find_initial_
 from mirelay.validation.references import measure_limits
 from mirelay.weights.model_weights import Array, FloatArray, Weights
 
-_FIRST_METRIC_EXAMPLE_COUNT = 256  # Only version 0 is trained in that metric.
 _MAX_HEAD_EXAMPLE_COUNT = 4096  # With more, version 0 trains the other layers too.
-_RATE_COST, _LIMITS_COST, _TYPICAL_EPOCH_COUNT = 1536, 1280, 3  # Typical values, for the progress.
+_SHARED_KEYS = "batch_size", "label_counts", "uses_training_loss", "uses_strong_augmentation"
+# Typical values, for the progress.
+_SEARCH_COST, _RATE_COST, _LIMITS_COST, _TYPICAL_EPOCH_COUNT = 12_000, 1536, 1280, 3
 
 
 def fit_initial_model(
@@ -63,7 +64,7 @@ class ModelFitter:
             "Timing a turn", (1 + TRAINING_COST) * TIMED_EXAMPLE_COUNT, self._time_turn
         )
         recipe, weights, training = self.fit_version_0(step_count)
-        recipe, metric = self.fit_optimizer(recipe, weights, "version 0")
+        recipe, metric = self.fit_optimizer(recipe, weights)
         runner, generator = self._runner, self._create_generator()
         # bfloat16 can hide the reference turn's delta.
         backend = runner.evaluation_backend
@@ -95,7 +96,7 @@ class ModelFitter:
     def fit_version_0(self, step_count: int) -> tuple[RecipeSettings, Weights, TrainingSummary]:
         runner, weights, is_pretrained, training_data, secret_data = self._inputs
         recipe = self._run_phase("Fitting the recipe", 0, self._fit_recipe)
-        indices, metric = self._create_generator().permutation(len(training_data)), None
+        indices = self._create_generator().permutation(len(training_data))
         indices = indices[: int(self._training_share * len(indices))]
         trainer = InitialTrainer(runner, recipe, training_data, secret_data)
         # A fitted head tolerates only a rate that is measured on it (journal/version-0.md).
@@ -109,11 +110,7 @@ class ModelFitter:
             )
             if len(sample) == len(indices):
                 return recipe, weights, summary
-        if recipe.is_preconditioned:
-            recipe, metric = self.fit_optimizer(
-                recipe, weights, "the initial weights", _FIRST_METRIC_EXAMPLE_COUNT
-            )
-        trainer = InitialTrainer(runner, recipe, training_data, secret_data, metric)
+        trainer = self.create_trainer(recipe, weights)
         turn_s = self._derive_parameters(self._step_ms).turn_duration_ms / 1000
         max_step_count = math.ceil(
             self._training_share * self._specification.count_initial_steps(step_count, turn_s)
@@ -125,18 +122,32 @@ class ModelFitter:
             partial(trainer.train_weights, weights, indices, max_step_count, is_pretrained),
         )
 
+    def create_trainer(self, recipe: RecipeSettings, weights: Weights) -> InitialTrainer:
+        """Muon replaces a preconditioned optimizer, which needs ten times the epochs."""
+        runner, _, is_pretrained, training_data, secret_data = self._inputs
+        if recipe.is_preconditioned:
+            settings = {"optimizer": "muon"} | {key: getattr(recipe, key) for key in _SHARED_KEYS}
+            recipe = self._run_phase(
+                "Finding the learning rate for version 0",
+                _SEARCH_COST,
+                lambda: fit_recipe(
+                    runner,
+                    training_data,
+                    settings,
+                    seed=self._specification.seed,
+                    pretrained_weights=weights if is_pretrained else None,
+                ),
+            )
+        return InitialTrainer(runner, recipe, training_data, secret_data)
+
     def fit_optimizer(
-        self,
-        recipe: RecipeSettings,
-        weights: Weights,
-        weights_label: str,
-        example_count: int = METRIC_EXAMPLE_COUNT,
+        self, recipe: RecipeSettings, weights: Weights
     ) -> tuple[RecipeSettings, Metric]:
         """Measure the metric and, unless the operator has set it, a preconditioned rate."""
         runner, dataset, generator = self._runner, self._secret_data, self._create_generator()
-        indices = generator.permutation(len(dataset))[:example_count]
+        indices = generator.permutation(len(dataset))[:METRIC_EXAMPLE_COUNT]
         blob = self._run_phase(
-            f"Measuring the metric at {weights_label}",
+            "Measuring the metric at version 0",
             len(indices),
             lambda: encode_metric(measure_metric(runner, weights, dataset, indices, recipe.metric)),
         )
@@ -144,7 +155,7 @@ class ModelFitter:
         if not recipe.is_preconditioned or "learning_rate" in self._specification.recipe:
             return recipe, metric
         rate = self._run_phase(
-            f"Finding the learning rate at {weights_label}",
+            "Finding the learning rate for turns",
             _RATE_COST,
             lambda: find_initial_rate(runner, recipe, weights, metric, dataset, generator),
         )

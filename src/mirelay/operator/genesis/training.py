@@ -9,13 +9,11 @@ from msgspec.structs import replace
 
 from mirelay.operator.genesis.estimates import Quality, TrainingSummary
 from mirelay.operator.genesis.head import compute_features, fit_head
-from mirelay.tasks.metric.metric import Metric
 from mirelay.tasks.task import Dataset, Indices
 from mirelay.tasks.training.quality import measure_quality
 from mirelay.tasks.training.recipe import RecipeSettings
-from mirelay.tasks.training.recipe_training import start_recipe_session
+from mirelay.tasks.training.recipe_training import run_recipe_step, start_recipe_session
 from mirelay.tasks.training.runner import ModelRunner
-from mirelay.validation.rate_steering import compute_rate_multiplier, measure_parabola
 from mirelay.weights.model_weights import RunningMean, Weights
 
 # An evaluation follows each interval of steps. No interval has fewer examples than an evaluation.
@@ -32,7 +30,6 @@ class InitialTrainer:
     recipe: RecipeSettings
     training_data: Dataset
     secret_data: Dataset
-    metric: Metric | None = None
 
     def evaluate_weights(self, weights: Weights) -> Quality:
         """Every call reads the same sample of `secret_data`."""
@@ -71,24 +68,20 @@ class InitialTrainer:
         if math.isnan(best_quality.loss):  # An untrained model can overflow.
             best_quality = Quality(math.inf, best_quality.accuracy)
         max_unimproved_count = 1 if is_pretrained else 2  # Random weights can start on a plateau.
-        min_length, rate_factor = EVALUATION_EXAMPLE_COUNT / recipe.batch_size, 1.0
+        min_length = EVALUATION_EXAMPLE_COUNT / recipe.batch_size
         arguments = self.runner, recipe, weights, self.training_data, indices
-        with start_recipe_session(*arguments, seed=0, metric=self.metric) as session:
+        with start_recipe_session(*arguments, seed=0) as session:
             while unimproved_count < max_unimproved_count and (
                 remaining_count := max_step_count - session.step_count
             ):
                 length = math.ceil(max(min_length, _INTERVAL_SHARE * session.step_count))
                 if remaining_count < 1.5 * length:  # The next interval would be too short.
                     length = remaining_count
-                mean, start = RunningMean(), session.take_snapshot()
+                mean = RunningMean()
                 for steps in np.array_split(range(length), min(length, _SNAPSHOTS_PER_INTERVAL)):
                     for _ in steps:
-                        session.run_step(
-                            rate_factor * recipe.compute_rate_factor(session.step_count, 0)
-                        )
-                    mean.add_weights(end := session.get_live_weights())
-                if recipe.is_preconditioned:  # The rate for the initial weights is soon too low.
-                    rate_factor *= self._measure_rate_multiplier(start, end)
+                        run_recipe_step(session, recipe, 0)
+                    mean.add_weights(session.get_live_weights())
                 unimproved_count += 1
                 if (quality := self._evaluate_quickly(mean.get_weights())).loss < best_quality.loss:
                     weights, best_quality, unimproved_count = mean.get_weights(), quality, 0
@@ -98,12 +91,6 @@ class InitialTrainer:
             epoch_count=session.step_count * recipe.batch_size / session.used_example_count,
             elapsed_s=time.monotonic() - start_time,
             is_converged=unimproved_count > 0,
-        )
-
-    def _measure_rate_multiplier(self, start: Weights, end: Weights) -> float:
-        indices = self._sample_secret_indices()
-        return compute_rate_multiplier(
-            measure_parabola(self.runner, start, end, self.secret_data, indices)
         )
 
     def _evaluate_quickly(self, weights: Weights) -> Quality:
