@@ -1,6 +1,7 @@
 """python -m benchmarks.promise_check run DIRECTORY"""
 
 import asyncio
+import contextlib
 import json
 import logging
 import os
@@ -16,6 +17,7 @@ from benchmarks.promise_check.network import NODES, PORT_COUNT, REPLICAS, Networ
 from benchmarks.promise_check.phases import PHASES, SERVER_FAULT_PHASES
 from benchmarks.promise_check.recorder import Client, open_recorder
 from benchmarks.promise_check.supervisor import Supervisor
+from benchmarks.promise_check.workloads import PretrainedWorkload, Workload
 from mirelay.simulation.cluster.processes import ProcessGroup, reserve_ports
 
 _FIRST_PORT = 7400
@@ -28,19 +30,23 @@ _REQUIRED_COVERAGE = (
     "race",
     "race across a leader change",
     "race with a revert",
+    "race with an undo",
+    "exhausted link",
+    "withdrawal of a sponsored account",
+    "fault replica corrupt_blob",
     "submission stale_parent",
     "submission slot_unavailable",
     "event turn_deferred",
     "wrong_hash rejected: hash_mismatch",
     "full pipeline: rejected",
     "full pipeline: revert",
-    "challenge is_upheld=True",
     "challenge is_upheld=False",
     "window with an outage",
     "fault mirror altered_file",
     "paid with is_next_release=False",
     "paid with is_next_release=True",
 )
+_SYNTHETIC_COVERAGE = (*_REQUIRED_COVERAGE, "challenge is_upheld=True")  # It has backdoors.
 _SERVER_FAULT_COVERAGE = tuple(f"fault replica {kind}" for kind in LINK_FAULT_KINDS)
 
 _directory_argument = click.argument(
@@ -76,18 +82,32 @@ async def run_host(
         await Host(supervisor, injector, phases).run_phases()
 
 
-def run_all_nodes(directory: Path, seconds: int, seed: int, *, is_server_only: bool) -> None:
+def run_all_nodes(
+    directory: Path,
+    seconds: int,
+    seed: int,
+    workload: Workload | None = None,
+    *,
+    is_server_only: bool = False,
+    has_disk_images: bool = False,
+) -> None:
     async def run_network(ports: list[int], group: ProcessGroup) -> None:
-        network, url = Network(directory, group), f"http://127.0.0.1:{ports.pop()}"
+        network, url = Network(directory, group, workload), f"http://127.0.0.1:{ports.pop()}"
         await network.create_files(["127.0.0.1"] * len(REPLICAS), ports)
-        host_network = Network(directory, group, has_public_proxies=is_server_only)
+        host_network = Network(directory, group, workload, has_public_proxies=is_server_only)
+        if has_disk_images:
+            host_network.mount_disks(mounts)
         await asyncio.gather(
             run_observer(network, url, seconds, is_server_only=is_server_only),
             run_host(host_network, url, NODES, seed, is_server_only=is_server_only),
         )
 
     directory.mkdir(parents=True)
-    with reserve_ports(PORT_COUNT + 1) as ports, ProcessGroup() as group:
+    with (
+        contextlib.ExitStack() as mounts,
+        reserve_ports(PORT_COUNT + 1) as ports,
+        ProcessGroup() as group,
+    ):
         asyncio.run(run_network(ports, group))
     report_histories(directory)
 
@@ -102,9 +122,10 @@ def report_histories(directory: Path) -> None:
         report["violations"] = {name: items[:3] for name, items in checker.violations.items()}
         failure_count += sum(map(len, checker.violations.values()))
         if path.stem == "history-1":
-            required = _SERVER_FAULT_COVERAGE if checker.is_server_only else _REQUIRED_COVERAGE
+            required = _REQUIRED_COVERAGE if checker.has_frozen_blobs else _SYNTHETIC_COVERAGE
+            required = _SERVER_FAULT_COVERAGE if checker.is_server_only else required
             missing = [name for name in required if not checker.coverage[name]]
-            can_mutate = not (missing or checker.is_server_only)
+            can_mutate = required is _SYNTHETIC_COVERAGE and not missing
             undetected = list_undetected_mutations(records) if can_mutate else []
             report |= {"missing_coverage": missing, "undetected_mutations": undetected}
             failure_count += len(missing) + len(undetected)
@@ -126,9 +147,23 @@ def main() -> None:
 @_directory_argument
 @_seconds_option
 @_seed_option
-def run_locally(directory: Path, seconds: int, seed: int) -> None:
+@click.option(
+    "--photos",
+    type=click.Path(exists=True, file_okay=False, path_type=Path, resolve_path=True),
+    help="Fine-tune DINOv2-Small on this directory, which has a subdirectory for each class.",
+)
+@click.option(
+    "--power-loss",
+    "has_disk_images",
+    is_flag=True,
+    help="Give each node an ext4 image that drops its unsynced writes at each kill. It needs root.",
+)
+def run_locally(
+    directory: Path, seconds: int, seed: int, photos: Path | None, has_disk_images: bool
+) -> None:
     """Run the observer and every node on this machine. DIRECTORY must not exist."""
-    run_all_nodes(directory, seconds, seed, is_server_only=False)
+    workload = PretrainedWorkload(photos) if photos else None
+    run_all_nodes(directory, seconds, seed, workload, has_disk_images=has_disk_images)
 
 
 @main.command("run-server-faults")

@@ -8,6 +8,7 @@ from benchmarks.promise_check.ledger_checker import Json, compute_request_id
 from benchmarks.promise_check.recorder import RETRYABLE_STATUSES, Client, Recorder
 
 CLIENT_VERSION = 3
+_WHOLE_MODEL_SHARE = 0.05
 _BURST_LENGTH = 16
 _DROPOUT_INTERVAL_S = 60
 
@@ -28,7 +29,9 @@ async def run_downloader(client: Client) -> None:
     while True:
         version = random.randint(0, (await client.fetch_json("/v1/head"))["version"])
         replica_id = random.choice(client.recorder.replica_ids)
-        await client.send_attempt(replica_id, f"/v1/versions/{version}/weights")
+        path = await client.fetch_snapshot_path(version)
+        is_whole = random.random() < _WHOLE_MODEL_SHARE
+        await client.send_attempt(replica_id, path.rpartition("/")[0] if is_whole else path)
         await asyncio.sleep(random.expovariate(1))
 
 
@@ -57,6 +60,20 @@ async def _register_account(client: Client, token: str) -> None:
         await send_request(
             client.sign_request("join_queue", max_deposit=400, client_version=CLIENT_VERSION)
         )
+
+
+async def redeem_link(recorder: Recorder, account_count: int) -> None:
+    """Each new account redeems the public voucher twice at once, and tries to withdraw it."""
+    page = await Client(recorder).fetch_json("/v1/pages/network")
+
+    async def run_account(client: Client) -> None:
+        sponsorship = page["enrollment"]["sponsorship"]
+        messages = [client.sign_voucher_redemption(sponsorship) for _ in range(2)]
+        await asyncio.gather(*(client.send_with_retries("/v1/requests", m) for m in messages))
+        await client.send_request("withdraw_credits", amount=1, payout_reference="test")
+        await client.send_with_retries(f"/v1/accounts/{client.account_id}")
+
+    await asyncio.gather(*(run_account(Client(recorder)) for _ in range(account_count)))
 
 
 async def run_writer(client: Client) -> None:

@@ -74,6 +74,7 @@ class Checker(LedgerChecker):
                 turns = [self._turns[turn_id] for turn_id in ids]
                 self.coverage["race"] += 1
                 self.coverage["race across a leader change"] += len(leader_ids[parent_version]) > 1
+                self.coverage["race with an undo"] += parent_version in self._inverted_parents
                 self.coverage["race with a revert"] += all(
                     turn.get("closed_index") == self._child_indexes.get(parent_version, 0)
                     for turn in turns
@@ -103,7 +104,9 @@ class Checker(LedgerChecker):
                 books["funded"] = -books.pop("external", 0)
                 self._check("5: books", Counter(body["books"]) == books, reply)
             case ["accounts", account_id], 200:
-                self._check("5: balances", body["balance"] == self._amounts[account_id], reply)
+                expected = [self._amounts[name] for name in (account_id, f"sponsored:{account_id}")]
+                actual = [body["balance"], body["sponsored_balance"]]
+                self._check("5: balances", actual == expected, reply)
             case ["requests", request_id], _:
                 index = None if body.get("refusal") else body.get("ledger_index")
                 self._check(
@@ -114,7 +117,9 @@ class Checker(LedgerChecker):
                 self._check(
                     "only accepted segments are public", (status == 200) == is_public, reply
                 )
-            case ["versions", version, "weights"], 200:
+                if status == 200:
+                    self._check("1: a blob has its hash", body["blob_hash"] == blob_hash, reply)
+            case ["versions", version, "weights", *_], 200:
                 is_equal = body["weights_hash"] == self._weights_hashes[int(version)]
                 self._check("1: weights have the ledger's hash", is_equal, reply)
 

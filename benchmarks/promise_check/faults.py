@@ -167,10 +167,11 @@ class FaultInjector:
 
     async def _restart_node(self, kind: str, name: str, duration_s: float) -> None:
         supervisor, network = self._supervisor, self._network
-        await supervisor.stop_node(name, signal.SIGTERM if kind == "stop" else signal.SIGKILL)
-        if kind == "reboot":
-            network.delete_write_counter(name)
-        elif kind == "empty_disk":
+        if kind == "reboot" or (kind == "kill" and network.disks):
+            await supervisor.cut_power(name)
+        else:
+            await supervisor.stop_node(name, signal.SIGTERM if kind == "stop" else signal.SIGKILL)
+        if kind == "empty_disk":
             network.erase_disk(name)
         elif kind == "corrupt_state":
             supervisor.corrupted_names.add(name)

@@ -1,14 +1,26 @@
 """Takes the nodes of one machine through the phases of a run."""
 
 import asyncio
+import contextlib
+import shutil
 import signal
+from pathlib import Path
+
+from blake3 import blake3
 
 from benchmarks.promise_check.faults import FaultInjector
-from benchmarks.promise_check.network import CONTRIBUTORS, REPLICAS, SERVERS, VALIDATORS
+from benchmarks.promise_check.network import (
+    CONTRIBUTORS,
+    LINK_CONTRIBUTORS,
+    REPLICAS,
+    SERVERS,
+    VALIDATORS,
+)
 from benchmarks.promise_check.phases import BACKUP_REPLICA, Phase
 from benchmarks.promise_check.supervisor import Supervisor
 
 _MAJORITY_OUTAGE_S = 4  # Longer than the window.
+_REPAIR_TIMEOUT_S = 200
 _FAULT_PHASES = ("faults", "upgrade")
 
 
@@ -24,6 +36,11 @@ class Host:
         self._handlers = {
             "start": self._start_server,
             "partition_leader": injector.start_leader_partition,
+            "partition_leader_in_undo": injector.start_leader_partition,
+            "reboot": self._reboot_node,
+            "damage_blobs": self._damage_blobs,
+            "create_account": self._create_account,
+            "withdraw": self._withdraw_credits,
             "contribute": self._start_contributor,
             "separate_link_faults": lambda _: injector.inject_separate_link_faults(),
             "pause_majority": lambda name: supervisor.pause_node(name, _MAJORITY_OUTAGE_S),
@@ -79,12 +96,55 @@ class Host:
         await self._supervisor.wait_until_current(name)
 
     async def _start_contributor(self, name: str) -> None:
+        """A link is used at every start, which must give a second deposit only after a restore."""
         network = self._network
-        if not (network.directory / name).exists():
+        if name in LINK_CONTRIBUTORS:
+            link = (await self._supervisor.client.fetch_json("/v1/pages/network"))["link"]
+            await network.run_command("join", link, "--directory", name)
+        elif not network.get_log_path(name).exists():
             [voucher] = await network.create_vouchers(100_000, 1)
             options = ("--voucher", voucher, "--directory", name)
             await network.run_command("join", await network.read_invite(), *options)
         await self._supervisor.start_node(name)
+
+    async def _create_account(self, name: str) -> None:
+        await self._supervisor.stop_node(name)
+        for path in self._network.get_node_directory(name).iterdir():
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+        self._network.sync_disk(name)
+        await self._start_contributor(name)
+
+    async def _withdraw_credits(self, name: str) -> None:
+        """The command is refused for an account without a reward, which the ledger then shows."""
+        command = ("withdraw", "all" if name in LINK_CONTRIBUTORS else 1000, "--directory", name)
+        await self._network.run_command(
+            *command, "--payout-reference", name, check=name not in LINK_CONTRIBUTORS
+        )
+
+    async def _reboot_node(self, name: str) -> None:
+        await self._supervisor.cut_power(name)
+        await self._start_server(name)
+        await self._supervisor.send_fault("reboot", name)
+
+    async def _damage_blobs(self, name: str) -> None:
+        """Flip a bit in each frozen blob and in a recent segment, and wait for their repair."""
+        client = self._supervisor.client
+        version = (await client.fetch_json("/v1/head"))["version"] - 32
+        versions = await client.fetch_json(f"/v1/versions?start={version}")
+        hashes = [next(blob["hash"] for item in versions for blob in item["segments"])]
+        hashes += [item["blob"]["hash"] for item in await client.fetch_frozen_blobs()]
+        paths = [self._network.root / name / "data/store/blobs" / item for item in hashes]
+        for path in paths:
+            with path.open("r+b") as file:
+                content = file.read()
+                file.seek(len(content) // 2)
+                file.write(bytes([content[len(content) // 2] ^ 1]))
+        await self._supervisor.send_fault("corrupt_blob", name)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_REPAIR_TIMEOUT_S):
+                while paths := await asyncio.to_thread(_list_damaged_paths, paths):  # noqa: ASYNC110
+                    await asyncio.sleep(1)
+        await self._supervisor.send_assertion("1: a blob is repaired", not paths, str(paths))
 
     async def _upgrade_server(self, name: str) -> None:
         self._network.upgraded_names |= {name, "operator"}
@@ -141,3 +201,13 @@ class Host:
         if name != VALIDATORS[0]:
             self._network.erase_disk(name)
         await self._supervisor.start_node(name)
+
+
+def _list_damaged_paths(paths: list[Path]) -> list[Path]:
+    def is_intact(path: Path) -> bool:
+        try:
+            return blake3(path.read_bytes()).hexdigest() == path.name
+        except FileNotFoundError:
+            return False
+
+    return [path for path in paths if not is_intact(path)]

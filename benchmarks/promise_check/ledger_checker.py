@@ -62,8 +62,14 @@ class LedgerChecker:
         self._weights_hashes = [genesis["weights_hash"]]
         self._lineages: list[frozenset[int]] = [frozenset()]  # The turn ids in each version.
         self._public_hashes = {genesis["weights"]["hash"]}
+        self._public_hashes |= {item["blob"]["hash"] for item in genesis.get("frozen_blobs", ())}
+        self.has_frozen_blobs = "frozen_blobs" in genesis
+        self._sponsorship: Json = {}  # The link's current offer.
+        self._sponsored_counts: Counter[str] = Counter()  # By serial.
+        self._link_ids: set[str] = set()  # The accounts that have redeemed a public voucher.
         self._record_metric(genesis["task"].get("steering", {}))
         self._undo_versions: set[int] = set()  # Those that await an undo.
+        self._inverted_parents: set[int] = set()  # The versions whose child is an inverse.
         self._undo_report: Json = {}  # The latest.
         self._amounts: Counter[str] = Counter()
         self._expected_transfers: Counter[tuple[str, str]] = Counter()  # Of the current entry.
@@ -135,6 +141,9 @@ class LedgerChecker:
         match request["type"]:
             case "withdraw_credits":
                 self._expected_transfers[signer, "withdrawn"] += request["amount"]
+                self.coverage["withdrawal of a sponsored account"] += signer in self._link_ids
+            case "set_enrollment":
+                role, self._sponsorship = "operator", request["enrollment"]["sponsorship"]
             case "fund_pool":
                 role = "operator"
                 self._expected_transfers["external", "reward_pool"] += request["amount"]
@@ -145,11 +154,7 @@ class LedgerChecker:
             case "accept_restore" | "undo_version" | "cancel_undo":
                 role = "operator"
             case "redeem_voucher":
-                voucher = json.loads(request["voucher"]["payload"])
-                is_valid = voucher["serial"] not in self._redeemed_serials
-                is_valid &= self._is_signed("voucher", request["voucher"], "operator")
-                self._redeemed_serials.add(voucher["serial"])
-                self._expected_transfers["external", signer] += voucher["amount"] * is_valid
+                self._apply_redemption(signer, request["voucher"])
             case "submit_turn":
                 signed = (signer, request["parent_version"], request["parent_hash"])
                 self._turns[request["turn_id"]]["signed"] = signed
@@ -159,6 +164,23 @@ class LedgerChecker:
                 if request["type"] == "report_audit":
                     self._record_expected_reward(self._turns[request["turn_id"]])
         self._check("signatures", self._is_signed("request", message, role), message)
+
+    def _apply_redemption(self, account_id: str, message: Json) -> None:
+        voucher, destination = json.loads(message["payload"]), account_id
+        is_valid = self._is_signed("voucher", message, "operator")
+        if voucher.get("is_public"):
+            destination, offer = f"sponsored:{account_id}", self._sponsorship
+            self._sponsored_counts[voucher["serial"]] += 1
+            remaining_count = offer["max_count"] - self._sponsored_counts[voucher["serial"]]
+            is_offered = message["payload"] == offer["voucher"]["payload"] and remaining_count >= 0
+            is_new = account_id not in self._link_ids
+            self._check("a link's deposits are limited", is_offered and is_new, account_id)
+            self._link_ids.add(account_id)
+            self.coverage["exhausted link"] += not remaining_count
+        else:
+            is_valid &= voucher["serial"] not in self._redeemed_serials
+            self._redeemed_serials.add(voucher["serial"])
+        self._expected_transfers["external", destination] += voucher["amount"] * is_valid
 
     def _apply_event(self, event: Json, entry: Json) -> None:
         turn_id = event.get("turn_id") or event.get("challenge", {}).get("turn_id")
@@ -183,7 +205,11 @@ class LedgerChecker:
                 has_room = len(self._pending_ids) <= (8 * depth if depth > 1 else 1)
                 self._check("the members are limited", has_room, event)
                 transfers = self._expected_transfers
-                transfers[event["account_id"], f"deposit:{turn_id}"] += self._terms["deposit"]
+                deposit, source = self._terms["deposit"], f"sponsored:{event['account_id']}"
+                sponsored_amount = min(self._amounts[source], deposit)
+                self._turns[turn_id]["sponsored_deposit"] = sponsored_amount
+                transfers[source, f"deposit:{turn_id}"] += sponsored_amount
+                transfers[event["account_id"], f"deposit:{turn_id}"] += deposit - sponsored_amount
                 transfers["reward_pool", f"reserved:{turn_id}"] += self._terms["max_reward"]
             case "role_changed":
                 turn["parent_version"] = event["parent_version"]
@@ -282,7 +308,10 @@ class LedgerChecker:
                 payee = "forfeited_pool" if event["is_upheld"] is False else item["account_id"]
                 transfers[f"bond:{item['challenge_id']}", payee] += item["bond"]
                 if event["is_upheld"]:
-                    transfers["forfeited_pool", payee] += turn["terms"]["deposit"] // 2
+                    award = turn["terms"]["deposit"] // 2
+                    sponsored_award = min(award, turn["sponsored_deposit"])
+                    transfers["forfeited_pool", f"sponsored:{payee}"] += sponsored_award
+                    transfers["forfeited_pool", payee] += award - sponsored_award
                     self._upheld_ids.add(turn["turn_id"])
 
     def _check_version(self, event: Json, entry: Json, turn: Json) -> None:
@@ -313,6 +342,7 @@ class LedgerChecker:
             self._undo_versions.discard(inverse["version"])
             self._public_hashes |= {blob["hash"] for blob in inverse["segments"]}
             self._lineages.append(self._lineages[-1] - {report.get("turn_id")})
+            self._inverted_parents.add(head)
             self.coverage["inverse"] += 1
         else:
             self._undo_versions.intersection_update(range(event["restored_version"] + 1))
@@ -338,7 +368,11 @@ class LedgerChecker:
             if event["outcome"] == "abandoned":
                 self._check_failure(event, entry, turn)
         transfers[f"deposit:{turn_id}", "forfeited_pool"] += forfeited
-        transfers[f"deposit:{turn_id}", account_id] += terms["deposit"] - forfeited
+        sponsored_refund = max(turn["sponsored_deposit"] - forfeited, 0)
+        transfers[f"deposit:{turn_id}", f"sponsored:{account_id}"] += sponsored_refund
+        transfers[f"deposit:{turn_id}", account_id] += (
+            terms["deposit"] - forfeited - sponsored_refund
+        )
         is_honest = account_id not in self.scripted_ids
         author = "honest" if is_honest else turn.get("behavior", "scripted")
         self.coverage[f"{author} {event['outcome']}: {event['reason_code']}"] += 1

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import json
 import random
 import tempfile
 from collections.abc import Awaitable, Callable
@@ -15,7 +16,6 @@ from msgspec.structs import replace
 
 from benchmarks.promise_check.actors import CLIENT_VERSION, Device
 from benchmarks.promise_check.ledger_checker import Json, compute_request_id
-from benchmarks.promise_check.network import TASK_OPTIONS
 from benchmarks.promise_check.recorder import Client, Recorder
 from mirelay.protocol.network import RecipeRecord
 from mirelay.protocol.steering import Steering
@@ -28,6 +28,7 @@ from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.public_checks import measure_delta, shrink_child
 from mirelay.validation.public_limits import adapt_limits
 from mirelay.validation.turn_settings import load_turn_settings
+from mirelay.weights.model_weights import Weights
 from mirelay.weights.segment import encode_turn
 from mirelay.weights.snapshot import load_weights
 
@@ -35,6 +36,8 @@ _BEHAVIORS = (
     *("backdoor", "noise", "past_lease", "ignore_slot", "backdoor"),
     *("wrong_hash", "past_slot", "harm", "stall"),
 )
+# The backdoor, and the limit on harm of the checker, need the synthetic task.
+_PRETRAINED_BEHAVIORS = tuple(item for item in _BEHAVIORS if item not in ("backdoor", "harm"))
 _ASSIGNMENT_TIMEOUT_S = 20  # A longer deferral makes the member take a new account.
 _PENDING_STATES = ("training", "submitted")
 _MAX_NORM_SHARE = 0.9  # The codec adds to a norm.
@@ -48,12 +51,15 @@ class ScriptedMember(Device):
     """It uses Mirelay's training and codec to produce segments, and nothing else."""
 
     def __init__(
-        self, recorder: Recorder, tokens: list[str], data_path: Path, recipe_record: Json
+        self, recorder: Recorder, tokens: list[str], data_path: Path, task: Json, initial: Weights
     ) -> None:
+        """`task` is that of the genesis record, and `initial` has the frozen tensors."""
         super().__init__(Client(recorder))
         self._tokens = tokens
-        self._recipe_record = recipe_record
-        self._runner = ModelRunner(load_task("synthetic-images", TASK_OPTIONS))
+        self._recipe_record = RecipeRecord(task["recipe_json"], task["calibration_json"])
+        self._frozen = initial.frozen
+        self._behaviors = _PRETRAINED_BEHAVIORS if initial.manifest.frozen_hash else _BEHAVIORS
+        self._runner = ModelRunner(load_task(task["name"], json.loads(task["options_json"])))
         self._dataset = self._runner.task.load_dataset(data_path)
         self._metric_blobs: dict[str, bytes] = {}
         self._is_registered = False
@@ -61,7 +67,7 @@ class ScriptedMember(Device):
         self._progress = 0
 
     async def run_turns(self, first_index: int, is_finished: asyncio.Event) -> None:
-        behaviors = itertools.islice(itertools.cycle(_BEHAVIORS), first_index, None)
+        behaviors = itertools.islice(itertools.cycle(self._behaviors), first_index, None)
         while not is_finished.is_set():
             await self.run_turn(next(behaviors))
             await asyncio.sleep(random.uniform(2, 6))
@@ -169,7 +175,8 @@ class ScriptedMember(Device):
         return message, code
 
     async def _fetch_context(self, turn_id: int, version: int) -> StrategyContext:
-        reply = await self._client.send_with_retries(f"/v1/versions/{version}/weights")
+        path = await self._client.fetch_snapshot_path(version)
+        reply = await self._client.send_with_retries(path)
         turn = await self._client.fetch_json(f"/v1/turns/{turn_id}")
         fields = await self._client.fetch_json(f"/v1/steering/{turn['steering_revision']}")
         steering = msgspec.convert(fields, Steering)
@@ -183,11 +190,9 @@ class ScriptedMember(Device):
     def _create_context(
         self, turn_id: int, version: int, content: bytes, steering: Steering
     ) -> StrategyContext:
-        with tempfile.NamedTemporaryFile() as file:
-            Path(file.name).write_bytes(content)
-            parent = load_weights(Path(file.name))
-        record = RecipeRecord(*map(self._recipe_record.get, RecipeRecord.__struct_fields__))
-        recipe, limits = load_turn_settings(self._runner.task, record, steering)
+        parent = decode_weights(content)
+        parent.frozen = self._frozen
+        recipe, limits = load_turn_settings(self._runner.task, self._recipe_record, steering)
         return StrategyContext(
             runner=self._runner,
             recipe=recipe,
@@ -226,11 +231,19 @@ class ScriptedMember(Device):
             limits = replace(context.limits, max_norm=_MAX_NORM_SHARE * context.limits.max_norm)
             weights = shrink_child(limits, parent, weights, measured)
         [segment], child = encode_turn(parent, parent_hash, context.seed, weights, 2.25)
+        if parent.manifest.frozen_hash:  # The checker's limit on harm does not apply.
+            return segment, child.compute_hash(), 0
         parent_loss, child_loss = (
             self._runner.compute_losses(item, self._dataset, context.indices[-512:]).mean()
             for item in (parent, child)
         )
         return segment, child.compute_hash(), float(child_loss - parent_loss)
+
+
+def decode_weights(content: bytes) -> Weights:
+    with tempfile.NamedTemporaryFile() as file:
+        Path(file.name).write_bytes(content)
+        return load_weights(Path(file.name))
 
 
 async def run_race(

@@ -68,10 +68,17 @@ def _list_mutations(records: list[Json]) -> list[tuple[str, Json, Json]]:
         next(filter(_is_stale_reply, records)),
         entries[0]["events"][0]["genesis"],
     )
+    offer = next(item for item in items if '"set_enrollment"' in item.get("payload", ""))
     return [
         ("1: no observed entry is lost", head, {"index": 10**9}),
         ("1: receipts are kept", *alter_body("/v1/requests", ledger_index=1)),
         ("1: weights have the ledger's hash", *alter_body("/v1/versions/", weights_hash="")),
+        ("1: a blob has its hash", *alter_body("/v1/blobs/", blob_hash="")),
+        (
+            "a link's deposits are limited",
+            offer,
+            {"payload": offer["payload"].replace('"max_count":', '"max_count":-')},
+        ),
         ("2: one child of the head", version, {"parent_version": -1}),
         ("2: weights are those submitted", version, {"weights_hash": ""}),
         (

@@ -1,6 +1,7 @@
 """Runs a network through the `mirelay` command, with a proxy on each link between two replicas."""
 
 import asyncio
+import contextlib
 import json
 import os
 import re
@@ -13,42 +14,48 @@ from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
 
+import psutil
+
+from benchmarks.promise_check.disks import DiskImage
 from benchmarks.promise_check.links import Link
+from benchmarks.promise_check.workloads import SyntheticWorkload, Workload
 from benchmarks.rolling_upgrade import NEXT_RELEASE_EDITS, create_release
 from mirelay.simulation.cluster.processes import ProcessGroup
-from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
 
 REPLICAS = [f"replica-{index}" for index in range(5)]
 VALIDATORS = [f"validator-{index}" for index in range(3)]
 CONTRIBUTORS = [f"contributor-{index}" for index in range(6)]
+LINK_CONTRIBUTORS = CONTRIBUTORS[3:]  # They join by link, with a sponsored deposit.
 SERVERS = REPLICAS + VALIDATORS
 NODES = SERVERS + CONTRIBUTORS
 PUBLIC_SOURCE = "clients"  # The source of each link to a public port.
-# The weights exceed 1 MiB, from which a replica rebuilds them in a child process.
-TASK_OPTIONS = {**TINY_TASK_OPTIONS, "hidden_size": 576}
 PORT_COUNT = len(REPLICAS) * (2 + len(REPLICAS))
 
+_EXIT_TIMEOUT_S = 5  # An orphan can remain a zombie, which holds no file.
 _PROXY_PORTS_FILE = "proxy-ports.json"
 _PORT_PATTERN = re.compile(r"^port = (\d+)", re.MULTILINE)
 _SPECIFICATION = """name = "promise-check"
-task = "synthetic-images"
-training_data = "training.json"
-secret_data = "secret.json"
-turn_seconds = 1
-step_count = 24
+training_data = "{training_path}"
+secret_data = "{secret_path}"
 validator_count = 3
 pool_funding = 1_000_000
 parameters = {{window_ms = 3000}}
-task_options = {{{options}}}
 replicas = [{replicas}]
 """
 
 
 class Network:
     def __init__(
-        self, directory: Path, group: ProcessGroup, *, has_public_proxies: bool = False
+        self,
+        directory: Path,
+        group: ProcessGroup,
+        workload: Workload | None = None,
+        *,
+        has_public_proxies: bool = False,
     ) -> None:
         self.directory = directory
+        self.workload = workload or SyntheticWorkload()
+        self.disks: dict[str, DiskImage] = {}  # Of the nodes that can lose power.
         self.root = directory / "network"
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.links: dict[tuple[str, str], Link] = defaultdict(Link)  # By source and target.
@@ -58,7 +65,11 @@ class Network:
 
     def _get_environment(self, name: str) -> dict[str, str]:
         paths = [str(self.directory / "next-release")] if name in self.upgraded_names else []
-        return os.environ | {"PYTHONPATH": os.pathsep.join([*paths, *sys.path])}
+        environment = {"PYTHONPATH": os.pathsep.join([*paths, *sys.path])}
+        if self.root.exists():  # After `network init`, only the network has the frozen blobs.
+            environment |= {"HF_HUB_OFFLINE": "1", "HF_HUB_CACHE": str(self.directory / "hub")}
+            environment |= {"XDG_CACHE_HOME": str(self.directory / "cache")}
+        return os.environ | environment
 
     async def run_command(self, *arguments: object, check: bool = True) -> tuple[int, str]:
         """Return the exit code, and the standard output or, after a failure, both streams."""
@@ -79,26 +90,29 @@ class Network:
     async def read_invite(self) -> str:
         return (await self.run_command("network", "invite"))[1].strip()
 
-    def write_dataset(self, name: str, seed: int, example_count: int) -> Path:
-        path = self.directory / f"{name}.json"
-        fields = {"format_version": 1, "seed": seed, "example_count": example_count}
-        fields |= {"label_concentration": None, "label_noise": 0, "feature_shift": 0}
-        path.write_text(json.dumps(fields))
-        return path
+    def get_dataset_path(self, name: str) -> Path:
+        return self.workload.get_dataset_path(self.directory, name)
+
+    def get_node_directory(self, name: str) -> Path:
+        return (self.directory if name in CONTRIBUTORS else self.root) / name
+
+    def mount_disks(self, stack: contextlib.ExitStack) -> None:
+        for name in NODES:
+            image_path = self.directory / "disks" / f"{name}.ext4"
+            self.disks[name] = DiskImage(self.get_node_directory(name), image_path)
+            stack.enter_context(self.disks[name].mount_copy())
 
     async def create_files(self, hosts: Sequence[str], ports: list[int]) -> None:
         """`hosts` are those of the replicas. `ports` needs `PORT_COUNT` items."""
         proxy_ports = {target: {name: ports.pop() for name in REPLICAS} for target in REPLICAS}
         (self.directory / _PROXY_PORTS_FILE).write_text(json.dumps(proxy_ports))
-        self.write_dataset("training", 1, 200_000)
-        self.write_dataset("secret", 2, 50_000)
-        for seed, name in enumerate(CONTRIBUTORS, 10):
-            self.write_dataset(name, seed, 5_000_000)
-        options = ", ".join(f"{key} = {value}" for key, value in TASK_OPTIONS.items())
+        self.workload.write_datasets(self.directory, CONTRIBUTORS)
         template = '{{host = "{}", port = {}, internal_port = {}}}'
         replicas = ", ".join(template.format(host, ports.pop(), ports.pop()) for host in hosts)
         path = self.directory / "network.toml"
-        path.write_text(_SPECIFICATION.format(options=options, replicas=replicas))
+        paths = {f"{name}_path": self.get_dataset_path(name) for name in ("training", "secret")}
+        text = _SPECIFICATION.format(replicas=replicas, **paths)
+        path.write_text(self.workload.specification + text)
         await self.run_command("network", "init", path)
         create_release(self.directory / "next-release", NEXT_RELEASE_EDITS)
 
@@ -125,6 +139,12 @@ class Network:
                 await asyncio.start_server(handler, host, int(public_port))
                 text = _PORT_PATTERN.sub(f"port = {port}", text)
         self.get_config_path(name).write_text(text)
+        self.sync_disk(name)
+
+    def sync_disk(self, name: str) -> None:
+        """A power loss must not undo the changes that the test itself makes."""
+        if disk := self.disks.get(name):
+            disk.sync_files()
 
     def get_log_path(self, name: str) -> Path:
         return self.directory / "logs" / f"{name}.log"
@@ -132,9 +152,14 @@ class Network:
     def start_node(self, name: str) -> None:
         arguments = [name.partition("-")[0], self.get_config_path(name)]
         if name in CONTRIBUTORS:
-            path = self.directory / name
-            arguments = ["contribute", f"{path}.json", "--directory", path, "--threads", 1]
-            arguments += ["--allow-battery", "--device", "cpu"]
+            arguments = ["contribute", self.get_dataset_path(name), "--threads", 1]
+            arguments += [
+                "--directory",
+                self.directory / name,
+                "--allow-battery",
+                "--device",
+                "cpu",
+            ]
         command = [sys.executable, "-m", "mirelay", *map(str, arguments)]
         log_path, environment = self.get_log_path(name), self._get_environment(name)
         self.processes[name] = self._group.start_process(command, log_path, environment)
@@ -144,10 +169,23 @@ class Network:
         process.send_signal(signal_number)
         await asyncio.to_thread(process.wait)
 
+    async def cut_power(self, name: str) -> bool:
+        """Kill the node with its children. Return whether its disk dropped an unsynced write."""
+        children = psutil.Process(self.processes[name].pid).children(recursive=True)
+        for child in children:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                child.kill()
+        await self.stop_node(name)
+        await asyncio.to_thread(psutil.wait_procs, children, _EXIT_TIMEOUT_S)
+        has_lost_write = await asyncio.to_thread(self.disks[name].drop_unsynced_writes)
+        self.delete_write_counter(name)
+        return has_lost_write
+
     def erase_disk(self, name: str) -> None:
         """Keys stay. A contributor loses only the downloaded weights."""
         is_server = name not in CONTRIBUTORS
         shutil.rmtree(self.root / name / "data" if is_server else self.directory / name / "weights")
+        self.sync_disk(name)
 
     def delete_write_counter(self, name: str) -> None:
         """A reboot does this, because the default location is in memory."""

@@ -13,10 +13,13 @@ from benchmarks.promise_check.network import CONTRIBUTORS, Network
 from benchmarks.promise_check.phases import Phase
 from benchmarks.promise_check.recorder import Client, Recorder, compute_weights_hash, open_recorder
 from benchmarks.promise_check.server import ObserverServer
+from benchmarks.promise_check.workloads import SCRIPTED_DATASET
 
 _MIN_HEAD_FOR_ARCHIVE = 128 + 320
 _LONG_LEASE_MS = 8000  # It exceeds each repeated outage.
 _STAGED_RACE_TIMEOUT_S = 10
+_SPONSORED_COUNT = 8
+_WHOLE_MODEL_INTERVAL = 64
 _MIN_REMAINING_WINDOW_MS = 2000
 
 _logger = logging.getLogger(__name__)
@@ -44,6 +47,7 @@ class Observer:
         async with server.listen(self._url):
             await server.run_phase("start")
             await self.network.run_command("network", "fund")
+            await self._offer_deposits()
             await asyncio.wait_for(self._stage_races(), 300)
             await self.network.run_command("mirror", "set", f"{self._url}/mirror")
             async with self._run_load(is_healed := asyncio.Event()):
@@ -54,6 +58,7 @@ class Observer:
                     self._upgrade_under_faults(fault_seconds, is_healed),
                     self.operate_until(is_healed),
                 )
+                await server.run_phase("reboot")
                 await asyncio.gather(self._wait_for_every_contributor(), self.check_export())
                 await self._archive_and_back_up()
             lost_totals = await self.check_payouts(Counter())
@@ -65,6 +70,9 @@ class Observer:
                 server.is_archive_online = True
                 async with self._run_load(asyncio.Event()):
                     await self.wait_for_versions(20)
+                    await server.run_phase("reboot")
+                    await asyncio.gather(self._wait_for_every_contributor(), self.check_export())
+                    await server.run_phase("withdraw")
                 await self._close_network()
                 await self.check_payouts(lost_totals)
                 await self.collect_and_stop()
@@ -76,6 +84,7 @@ class Observer:
         async with server.listen(self._url):
             await server.run_phase("start")
             await self.network.run_command("network", "fund")
+            await self._offer_deposits()
             await server.run_phase("contribute")
             await self._wait_for_every_contributor()
             await server.run_phase("separate_link_faults")
@@ -94,10 +103,18 @@ class Observer:
 
     async def _create_members(self, count: int) -> list[members.ScriptedMember]:
         tokens = await self.network.create_vouchers(10**5, 1000)
-        recipe_record = await self.client.fetch_json("/v1/recipes/0")
-        data_path = self.network.write_dataset("scripted", 3, 500_000)
-        arguments = (self.recorder, tokens, data_path, recipe_record)
-        return [members.ScriptedMember(*arguments) for _ in range(count)]
+        task = (await self.client.fetch_genesis())["task"]
+        version = (await self.client.fetch_json("/v1/head"))["version"]
+        reply = await self.client.send_with_retries(f"/v1/versions/{version}/weights")
+        data_path = self.network.get_dataset_path(SCRIPTED_DATASET)
+        weights = members.decode_weights(reply["content"])
+        arguments = (self.recorder, tokens, data_path, task, weights)
+        return [await asyncio.to_thread(members.ScriptedMember, *arguments) for _ in range(count)]
+
+    async def _offer_deposits(self) -> None:
+        await self.network.run_command(
+            "network", "link", "--sponsor", _SPONSORED_COUNT, "--per-hour", 10**6
+        )
 
     async def _stage_races(self) -> None:
         """Without other members, the head stays the parent of both submissions."""
@@ -105,10 +122,16 @@ class Observer:
         for inject_fault in (
             None,
             lambda: self._server.run_phase("partition_leader"),
+            self._undo_recent_version,
+            self._undo_and_partition_leader,
             self._revert_head,
         ):
             while not await members.run_race(rivals, _STAGED_RACE_TIMEOUT_S, inject_fault):
                 _logger.info("A member had no result, so the race is repeated")
+
+    async def _undo_and_partition_leader(self) -> None:
+        await self._undo_recent_version()
+        await self._server.run_phase("partition_leader_in_undo")
 
     async def _revert_head(self) -> None:
         await self._revert_version([(await self.client.fetch_json("/v1/head"))["version"]])
@@ -153,13 +176,20 @@ class Observer:
         await self.archive_versions(f"{self._url}/archive")
         self._server.is_archive_online = False
         await self._server.run_phase("erase")
+        await self._server.run_phase("damage_blobs")
+        await self._server.run_phase("reboot")
         await self.wait_for_versions(16)
         self._server.is_archive_online = True
         if not await self._revert_version(range(self._archived_count - 1, 0, -1)):
             raise RuntimeError(f"No version below {self._archived_count} can be reverted.")
         await self.wait_for_versions(12)
+        await self._offer_deposits()
         await self._server.run_phase("back_up")
+        await self._server.run_phase("create_account")
+        await actors.redeem_link(self.recorder, _SPONSORED_COUNT)
+        await self._wait_for_every_contributor()
         await self.wait_for_versions(8)
+        await self._server.run_phase("withdraw")
 
     async def _close_network(self) -> None:
         await self.network.run_command("network", "close", "--explanation", "Test", "--yes")
@@ -209,11 +239,15 @@ class Observer:
     async def operate_until(self, is_finished: asyncio.Event) -> None:
         while not is_finished.is_set():
             await asyncio.sleep(8)
-            await asyncio.gather(self.export_payouts(), self._undo_recent_version())
+            await asyncio.gather(
+                self.export_payouts(),
+                self._undo_recent_version(lag=2),
+                actors.redeem_link(self.recorder, 1),
+            )
             await self._revert_head()
 
-    async def _undo_recent_version(self) -> None:
-        version = (await self.client.fetch_json("/v1/head"))["version"] - 2
+    async def _undo_recent_version(self, lag: int = 0) -> None:
+        version = (await self.client.fetch_json("/v1/head"))["version"] - lag
         command = ("network", "undo", version, "--explanation", "Test")
         await self.network.run_command(*command, check=False)
 
@@ -273,12 +307,15 @@ class Observer:
     async def download_versions(self, replica_id: int, versions: Iterable[int]) -> None:
         client = Client(self.recorder, is_monotonic=False)
         for version in versions:
-            path = f"/v1/versions/{version}/weights"
-            reply = await client.send_with_retries(path, replica_id=replica_id, timeout_s=20)
-            is_saved, detail = reply["status"] == 200, (replica_id, version, reply["body"])
-            self.recorder.record_assertion("1: every version is rebuilt", is_saved, detail)
-            if not is_saved:
-                return
+            paths = [await client.fetch_snapshot_path(version)]
+            if version % _WHOLE_MODEL_INTERVAL == 0:
+                paths.append(f"/v1/versions/{version}/weights")
+            for path in paths:
+                reply = await client.send_with_retries(path, replica_id=replica_id, timeout_s=20)
+                is_saved, detail = reply["status"] == 200, (replica_id, path, reply["body"])
+                self.recorder.record_assertion("1: every version is rebuilt", is_saved, detail)
+                if not is_saved:
+                    return
 
     async def collect_and_stop(self) -> None:
         """Isolate the replicas, read the versions and the ledger of each, and stop all servers."""

@@ -21,6 +21,7 @@ from benchmarks.promise_check.ledger_checker import Json, compute_request_id, en
 
 RETRYABLE_STATUSES = (0, 408, 429, 503)
 _ATTEMPT_TIMEOUT = aiohttp.ClientTimeout(total=4)
+_DOWNLOAD_TIMEOUT = aiohttp.ClientTimeout(connect=4, sock_read=4)
 
 _logger = logging.getLogger(__name__)
 
@@ -29,16 +30,22 @@ def decode_token(token: str) -> Json:
     return json.loads(base64.urlsafe_b64decode(token.strip().partition(":")[2] + "=="))
 
 
-def compute_weights_hash(content: bytes) -> str:
-    """Hash a safetensors file as docs/formats.md specifies."""
+def compute_weights_hash(content: bytes, *, has_frozen_tensors: bool = True) -> str:
+    """Hash a safetensors file as docs/formats.md specifies. Wrong frozen tensors give ""."""
     data_start = 8 + int.from_bytes(content[:8], "little")
-    header = json.loads(content[8:data_start])
-    manifest = header["__metadata__"]["mirelay.manifest"]
-    hasher = blake3(blake3(manifest.encode()).digest())
-    roles = ("parameter", "buffer", "frozen")
-    for tensor in sorted(json.loads(manifest)["tensors"], key=lambda t: roles.index(t["role"])):
-        start, stop = header[tensor["name"]]["data_offsets"]
-        hasher.update(content[data_start + start : data_start + stop])
+    header, data = json.loads(content[8:data_start]), memoryview(content)[data_start:]
+    text = header["__metadata__"]["mirelay.manifest"]
+    manifest, hasher = json.loads(text), blake3(blake3(text.encode()).digest())
+    frozen_hasher = blake3() if "frozen_hash" in manifest else hasher
+    hashers = {"parameter": hasher, "buffer": hasher}
+    if has_frozen_tensors or frozen_hasher is hasher:
+        hashers["frozen"] = frozen_hasher
+    for role, role_hasher in hashers.items():
+        for tensor in manifest["tensors"]:
+            if tensor["role"] == role:
+                role_hasher.update(data[slice(*header[tensor["name"]]["data_offsets"])])
+    if has_frozen_tensors and manifest.get("frozen_hash") not in (None, frozen_hasher.hexdigest()):
+        return ""
     return hasher.hexdigest()
 
 
@@ -103,7 +110,8 @@ class Client:
         if path == "/v1/requests":
             record["request_id"] = compute_request_id(message)
         url, content = recorder.invite["urls"][replica_id] + path, b""
-        options = {"headers": headers, "ssl": recorder.ssl_context, "timeout": _ATTEMPT_TIMEOUT}
+        timeout = _DOWNLOAD_TIMEOUT if "/weights" in path or "/blobs/" in path else _ATTEMPT_TIMEOUT
+        options = {"headers": headers, "ssl": recorder.ssl_context, "timeout": timeout}
         try:
             async with recorder.session.request(method, url, data=data, **options) as response:
                 content = await response.read()
@@ -113,8 +121,12 @@ class Client:
             record["status"] = response.status
             if response.content_type == "application/json":
                 record["body"] = json.loads(content)
-            elif response.ok and path.endswith("/weights"):
-                record["body"] = {"weights_hash": compute_weights_hash(content)}
+            elif response.ok and "/weights" in path:
+                is_whole = path.endswith("/weights")
+                weights_hash = compute_weights_hash(content, has_frozen_tensors=is_whole)
+                record["body"] = {"weights_hash": weights_hash}
+            elif response.ok and "/blobs/" in path:
+                record["body"] = {"blob_hash": blake3(content).hexdigest()}
             if entry_hash := response.headers.get("Mirelay-Hash"):
                 record |= {"index": int(response.headers["Mirelay-Index"]), "hash": entry_hash}
                 if self._is_monotonic and record["index"] > self._index:
@@ -151,12 +163,26 @@ class Client:
             raise RuntimeError(f"GET {path} returned status {reply['status']}: {reply['body']}")
         return reply["body"]
 
+    async def fetch_genesis(self) -> Json:
+        return (await self.fetch_json("/v1/ledger?start=1&count=1"))[0]["events"][0]["genesis"]
+
+    async def fetch_frozen_blobs(self) -> list[Json]:
+        return (await self.fetch_genesis()).get("frozen_blobs", [])
+
+    async def fetch_snapshot_path(self, version: int) -> str:
+        """Return the route of `version` that omits the frozen blobs."""
+        [record] = await self.fetch_json(f"/v1/versions?start={version}&count=1")
+        return f"/v1/versions/{version}/weights/{record['weights_hash']}"
+
     async def send_request(self, request_type: str, **fields: Any) -> Json:
         message = self.sign_request(request_type, **fields)
         return await self.send_with_retries("/v1/requests", message)
 
     def sign_redemption(self, token: str) -> Json:
-        fields = decode_token(token)
+        return self.sign_voucher_redemption(decode_token(token))
+
+    def sign_voucher_redemption(self, fields: Json) -> Json:
+        """`fields` has the `voucher` and its `redemption_seed`."""
         text = f"mirelay/1\nredemption\n{compute_request_id(fields['voucher'])}\n{self.account_id}"
         signed = SigningKey(bytes.fromhex(fields["redemption_seed"])).sign(text.encode())
         return self.sign_request(

@@ -56,6 +56,17 @@ class Supervisor:
         await self.network.stop_node(name, signal_number)
         await self.send_availability(name, is_stopped=True)
 
+    async def cut_power(self, name: str) -> None:
+        """Without a disk image, it loses only the processes and the write counter."""
+        if name not in self.network.disks:
+            await self.stop_node(name)
+            self.network.delete_write_counter(name)
+            return
+        has_lost_write = await self.network.cut_power(name)
+        await self.send_availability(name, is_stopped=True)
+        if has_lost_write:
+            await self.send_fault("lost_unsynced_writes", name)
+
     async def pause_node(self, name: str, duration_s: float) -> None:
         process = self.network.processes[name]
         process.send_signal(signal.SIGSTOP)
