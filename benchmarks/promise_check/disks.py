@@ -6,6 +6,7 @@ import os
 import shutil
 import struct
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -14,6 +15,7 @@ _IMAGE_SIZE = "4G"  # The file is sparse.
 _MOUNT_OPTIONS = "loop,discard,commit=600,noauto_da_alloc"
 _EXT4_IOC_SHUTDOWN = 0x8004587D
 _EXT4_GOING_FLAGS_NOLOGFLUSH = 2
+_UNMOUNT_TIMEOUT_S = 30
 _CANARY_NAME = "unsynced-canary"
 
 
@@ -48,9 +50,17 @@ class DiskImage:
             fcntl.ioctl(descriptor, _EXT4_IOC_SHUTDOWN, flags)
         finally:
             os.close(descriptor)
-        _run_command("umount", self._directory)
+        self._unmount_image()
         self._mount_image()
         return not (canary_path.exists() and canary_path.read_text())
+
+    def _unmount_image(self) -> None:
+        """A process that was killed, or whose parent was, can take a moment to close its files."""
+        deadline = time.monotonic() + _UNMOUNT_TIMEOUT_S
+        while subprocess.run(["umount", self._directory], capture_output=True).returncode:
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"{self._directory} is busy after {_UNMOUNT_TIMEOUT_S} s.")
+            time.sleep(0.1)
 
     def _mount_image(self) -> None:
         _run_command("mount", "-o", _MOUNT_OPTIONS, self._image_path, self._directory)

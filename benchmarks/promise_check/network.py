@@ -31,7 +31,6 @@ NODES = SERVERS + CONTRIBUTORS
 PUBLIC_SOURCE = "clients"  # The source of each link to a public port.
 PORT_COUNT = len(REPLICAS) * (2 + len(REPLICAS))
 
-_EXIT_TIMEOUT_S = 5  # An orphan can remain a zombie, which holds no file.
 _PROXY_PORTS_FILE = "proxy-ports.json"
 _PORT_PATTERN = re.compile(r"^port = (\d+)", re.MULTILINE)
 _SPECIFICATION = """name = "promise-check"
@@ -171,12 +170,12 @@ class Network:
 
     async def cut_power(self, name: str) -> bool:
         """Kill the node with its children. Return whether its disk dropped an unsynced write."""
-        children = psutil.Process(self.processes[name].pid).children(recursive=True)
-        for child in children:
-            with contextlib.suppress(psutil.NoSuchProcess):
-                child.kill()
+        self.processes[name].send_signal(signal.SIGSTOP)  # It must not start another child.
+        with contextlib.suppress(psutil.NoSuchProcess):
+            for child in psutil.Process(self.processes[name].pid).children(recursive=True):
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    child.kill()
         await self.stop_node(name)
-        await asyncio.to_thread(psutil.wait_procs, children, _EXIT_TIMEOUT_S)
         has_lost_write = await asyncio.to_thread(self.disks[name].drop_unsynced_writes)
         self.delete_write_counter(name)
         return has_lost_write

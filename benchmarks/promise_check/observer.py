@@ -198,7 +198,7 @@ class Observer:
         self.recorder.record_assertion("5: closing releases every credit", is_released, books)
 
     async def wait_for_status(self, condition: Callable[[Json], object]) -> Json:
-        async with asyncio.timeout(600):
+        async with asyncio.timeout(self.network.workload.status_timeout_s):
             while not condition(status := await self.client.fetch_json("/v1/status")):  # noqa: ASYNC110
                 await asyncio.sleep(0.2)
         return status

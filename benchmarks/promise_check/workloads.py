@@ -27,7 +27,7 @@ _COLLECTION_PHOTO_COUNT = 24_000
 
 
 class SyntheticWorkload:
-    is_pretrained = False
+    status_timeout_s = 600  # The longest wait is that for enough versions to archive.
     specification = _SYNTHETIC_SPECIFICATION.format(
         options=", ".join(f"{key} = {value}" for key, value in _TASK_OPTIONS.items())
     )
@@ -49,7 +49,7 @@ class PretrainedWorkload:
     """Small images and one trained attention layer give many turns, with 85 MB of frozen blobs."""
 
     photo_directory: Path  # One subdirectory for each class.
-    is_pretrained = True
+    status_timeout_s = 1800
     specification = _PRETRAINED_SPECIFICATION
 
     def get_dataset_path(self, directory: Path, name: str) -> Path:
