@@ -2,6 +2,7 @@
 
 import json
 import random
+import shutil
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -18,12 +19,12 @@ task_options = {{{options}}}
 """
 _PRETRAINED_SPECIFICATION = """pretrained_model = "facebook/dinov2-small"
 turn_seconds = 2
-step_count = 4
+step_count = 1
 initial_training_seconds = 10
 task_options = {image_size = 28, trainable_modules = ["dinov2.encoder.layer.11.attention"]}
 """
 _OPERATOR_PHOTO_COUNT = 1024  # For each of the training and the secret dataset.
-_COLLECTION_PHOTO_COUNT = 24_000
+_COLLECTION_PHOTO_COUNT = 18_000
 
 
 class SyntheticWorkload:
@@ -57,7 +58,9 @@ class PretrainedWorkload:
 
     def write_datasets(self, directory: Path, contributor_names: Sequence[str]) -> None:
         """The collections overlap, because a run uses more photos than a small dataset has."""
-        paths, generator = sorted(self.photo_directory.glob("*/*")), random.Random(0)
+        # A scan of symbolic links is slow, and a hard link would change the status of an original.
+        copy_directory = shutil.copytree(self.photo_directory, directory / "photos/all")
+        paths, generator = sorted(copy_directory.glob("*/*")), random.Random(0)
         if len(paths) < (min_count := 2 * _OPERATOR_PHOTO_COUNT + _COLLECTION_PHOTO_COUNT):
             raise ValueError(f"{self.photo_directory} needs {min_count} photos, has {len(paths)}.")
         generator.shuffle(paths)
@@ -72,7 +75,7 @@ class PretrainedWorkload:
             for source in sources:
                 class_directory = self.get_dataset_path(directory, name) / source.parent.name
                 class_directory.mkdir(parents=True, exist_ok=True)
-                (class_directory / source.name).symlink_to(source)
+                (class_directory / source.name).hardlink_to(source)
 
 
 Workload = SyntheticWorkload | PretrainedWorkload
