@@ -76,7 +76,7 @@ async def run_host(
     network: Network, url: str, names: list[str], seed: int, *, is_server_only: bool = False
 ) -> None:
     async with open_recorder(await network.read_invite(), Path(os.devnull)) as recorder:
-        supervisor = Supervisor(network, Client(recorder), url, names)
+        supervisor = Supervisor(network, Client(recorder, is_monotonic=False), url, names)
         injector = FaultInjector(supervisor, seed, is_server_only=is_server_only)
         phases = SERVER_FAULT_PHASES if is_server_only else PHASES
         await Host(supervisor, injector, phases).run_phases()
