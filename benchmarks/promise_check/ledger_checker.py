@@ -171,8 +171,8 @@ class LedgerChecker:
         if voucher.get("is_public"):
             destination, offer = f"sponsored:{account_id}", self._sponsorship
             self._sponsored_counts[voucher["serial"]] += 1
-            remaining_count = offer["max_count"] - self._sponsored_counts[voucher["serial"]]
-            is_offered = message["payload"] == offer["voucher"]["payload"] and remaining_count >= 0
+            remaining_count = offer.get("max_count", 0) - self._sponsored_counts[voucher["serial"]]
+            is_offered = remaining_count >= 0 and message["payload"] == offer["voucher"]["payload"]
             is_new = account_id not in self._link_ids
             self._check("a link's deposits are limited", is_offered and is_new, account_id)
             self._link_ids.add(account_id)
