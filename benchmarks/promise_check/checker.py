@@ -118,7 +118,7 @@ class Checker(LedgerChecker):
                     "only accepted segments are public", (status == 200) == is_public, reply
                 )
                 if status == 200:
-                    self._check("1: a blob has its hash", body["blob_hash"] == blob_hash, reply)
+                    self._check("1: a blob has its hash", body.get("blob_hash") == blob_hash, reply)
             case ["versions", version, "weights", *_], 200:
                 is_equal = body["weights_hash"] == self._weights_hashes[int(version)]
                 self._check("1: weights have the ledger's hash", is_equal, reply)
