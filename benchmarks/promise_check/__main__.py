@@ -5,6 +5,7 @@ import contextlib
 import json
 import logging
 import os
+import sys
 from pathlib import Path
 
 import click
@@ -17,7 +18,7 @@ from benchmarks.promise_check.network import NODES, PORT_COUNT, REPLICAS, Networ
 from benchmarks.promise_check.phases import PHASES, SERVER_FAULT_PHASES
 from benchmarks.promise_check.recorder import Client, open_recorder
 from benchmarks.promise_check.supervisor import Supervisor
-from benchmarks.promise_check.workloads import PretrainedWorkload, Workload
+from benchmarks.promise_check.workloads import create_workload
 from mirelay.simulation.cluster.processes import ProcessGroup, reserve_ports
 
 _FIRST_PORT = 7400
@@ -53,6 +54,11 @@ _directory_argument = click.argument(
     "directory", type=click.Path(path_type=Path, resolve_path=True)
 )
 _seconds_option = click.option("--seconds", default=300, show_default=True, help="Of the faults.")
+_photos_option = click.option(
+    "--photos",
+    type=click.Path(exists=True, file_okay=False, path_type=Path, resolve_path=True),
+    help="Fine-tune DINOv2-Small on this directory, which has a subdirectory for each class.",
+)
 _seed_option = click.option("--seed", default=0, show_default=True, help="Of the draws of faults.")
 
 
@@ -86,21 +92,41 @@ def run_all_nodes(
     directory: Path,
     seconds: int,
     seed: int,
-    workload: Workload | None = None,
+    photos: Path | None = None,
     *,
     is_server_only: bool = False,
     has_disk_images: bool = False,
 ) -> None:
-    async def run_network(ports: list[int], group: ProcessGroup) -> None:
-        network, url = Network(directory, group, workload), f"http://127.0.0.1:{ports.pop()}"
+    """The host has its own process, so that the load cannot delay the links between replicas."""
+
+    async def run_network(network: Network, ports: list[int], group: ProcessGroup) -> None:
+        url, log_path = f"http://127.0.0.1:{ports.pop()}", network.get_log_path("host")
         await network.create_files(["127.0.0.1"] * len(REPLICAS), ports)
-        host_network = Network(directory, group, workload, has_public_proxies=is_server_only)
-        if has_disk_images:
-            host_network.mount_disks(mounts)
-        await asyncio.gather(
-            run_observer(network, url, seconds, is_server_only=is_server_only),
-            run_host(host_network, url, NODES, seed, is_server_only=is_server_only),
-        )
+        for disk in network.list_disks().values() if has_disk_images else ():
+            mounts.enter_context(disk.mount_copy())
+        command = [
+            sys.executable,
+            "-m",
+            __package__,
+            "host",
+            directory,
+            url,
+            *NODES,
+            f"--seed={seed}",
+        ]
+        command += [f"--photos={photos}"] * bool(photos) + ["--server-faults"] * is_server_only
+        host = group.start_process(list(map(str, command)), log_path)
+
+        async def wait_for_host() -> None:
+            while host.poll() is None:  # noqa: ASYNC110
+                await asyncio.sleep(0.2)
+            if host.returncode:
+                raise click.ClickException(
+                    f"The host exited with {host.returncode}: see {log_path}"
+                )
+
+        observer = run_observer(network, url, seconds, is_server_only=is_server_only)
+        await asyncio.gather(observer, wait_for_host())
 
     directory.mkdir(parents=True)
     with (
@@ -108,7 +134,7 @@ def run_all_nodes(
         reserve_ports(PORT_COUNT + 1) as ports,
         ProcessGroup() as group,
     ):
-        asyncio.run(run_network(ports, group))
+        asyncio.run(run_network(Network(directory, group, create_workload(photos)), ports, group))
     report_histories(directory)
 
 
@@ -147,11 +173,7 @@ def main() -> None:
 @_directory_argument
 @_seconds_option
 @_seed_option
-@click.option(
-    "--photos",
-    type=click.Path(exists=True, file_okay=False, path_type=Path, resolve_path=True),
-    help="Fine-tune DINOv2-Small on this directory, which has a subdirectory for each class.",
-)
+@_photos_option
 @click.option(
     "--power-loss",
     "has_disk_images",
@@ -162,8 +184,7 @@ def run_locally(
     directory: Path, seconds: int, seed: int, photos: Path | None, has_disk_images: bool
 ) -> None:
     """Run the observer and every node on this machine. DIRECTORY must not exist."""
-    workload = PretrainedWorkload(photos) if photos else None
-    run_all_nodes(directory, seconds, seed, workload, has_disk_images=has_disk_images)
+    run_all_nodes(directory, seconds, seed, photos, has_disk_images=has_disk_images)
 
 
 @main.command("run-server-faults")
@@ -202,10 +223,21 @@ def observe_network(directory: Path, url: str, seconds: int) -> None:
 @click.argument("url")
 @click.argument("names", nargs=-1, required=True, type=click.Choice(NODES), metavar="NAMES...")
 @_seed_option
-def host_nodes(directory: Path, url: str, names: tuple[str, ...], seed: int) -> None:
+@_photos_option
+@click.option("--server-faults", "is_server_only", is_flag=True, help="For `run-server-faults`.")
+def host_nodes(
+    directory: Path,
+    url: str,
+    names: tuple[str, ...],
+    seed: int,
+    photos: Path | None,
+    is_server_only: bool,
+) -> None:
     """Run and fault the nodes NAMES, for the observer at URL. Repeat it after a power loss."""
     with ProcessGroup() as group:
-        asyncio.run(run_host(Network(directory, group), url, list(names), seed))
+        workload = create_workload(photos)
+        network = Network(directory, group, workload, has_public_proxies=is_server_only)
+        asyncio.run(run_host(network, url, list(names), seed, is_server_only=is_server_only))
 
 
 @main.command("check")

@@ -54,8 +54,8 @@ class Network:
     ) -> None:
         self.directory = directory
         self.workload = workload or SyntheticWorkload()
-        self.disks: dict[str, DiskImage] = {}  # Of the nodes that can lose power.
         self.root = directory / "network"
+        self.disks = self.list_disks() if (directory / "disks").exists() else {}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.links: dict[tuple[str, str], Link] = defaultdict(Link)  # By source and target.
         self.upgraded_names: set[str] = set()  # Of nodes, and "operator" for `run_command`.
@@ -95,11 +95,9 @@ class Network:
     def get_node_directory(self, name: str) -> Path:
         return (self.directory if name in CONTRIBUTORS else self.root) / name
 
-    def mount_disks(self, stack: contextlib.ExitStack) -> None:
-        for name in NODES:
-            image_path = self.directory / "disks" / f"{name}.ext4"
-            self.disks[name] = DiskImage(self.get_node_directory(name), image_path)
-            stack.enter_context(self.disks[name].mount_copy())
+    def list_disks(self) -> dict[str, DiskImage]:
+        directory = self.directory / "disks"
+        return {n: DiskImage(self.get_node_directory(n), directory / f"{n}.ext4") for n in NODES}
 
     async def create_files(self, hosts: Sequence[str], ports: list[int]) -> None:
         """`hosts` are those of the replicas. `ports` needs `PORT_COUNT` items."""

@@ -79,3 +79,7 @@ class PretrainedWorkload:
 
 
 Workload = SyntheticWorkload | PretrainedWorkload
+
+
+def create_workload(photo_directory: Path | None) -> Workload:
+    return PretrainedWorkload(photo_directory) if photo_directory else SyntheticWorkload()
