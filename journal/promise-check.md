@@ -70,7 +70,7 @@ transaction. Its assertions are unchanged.
 
 ## Not checked in the first round
 
-Partitions, power loss, full or slow disks and wrong clocks, which the [fault tests](../docs/fault-tests.md)
+Partitions, power loss, full or slow disks and wrong clocks, which the [fault tests](../docs/simulation.md)
 cover. Separate machines, macOS, standbys, floods, upheld challenges and the gate's statistics. For private
 data, the checker only searches the operators' disks for a marker from the dataset's name and seed: it does
 not capture traffic.
@@ -188,7 +188,7 @@ the ledger's state, of which the names are no part.
 ### Coverage
 
 The README and the manual make 117 promises by this grouping, apart from measured figures. The checker covers 79.
-The others are left to the test suite, the benchmarks and the [fault tests](../docs/fault-tests.md).
+The others are left to the test suite, the benchmarks and the [fault tests](../docs/simulation.md).
 
 | Area | Checked | Not checked |
 |---|---|---|
