@@ -273,12 +273,8 @@ class _Validator:
         while True:
             async with self._recover_from_failure("Processing a job", worker):
                 await self._health.wait_until_healthy()
-                skipped_kind = JobKind.AUDIT if self._auditor.is_replaying else None
                 try:
-                    job = await self._client.poll_job(
-                        secret_data_hash=worker.secret_data_hash,
-                        kinds=tuple(kind for kind in kinds if kind is not skipped_kind),
-                    )
+                    job = await self._poll_job(runner, kinds)
                 except RequestError as error:
                     if error.code is not ErrorCode.SECRET_OUTDATED:
                         raise
@@ -295,9 +291,23 @@ class _Validator:
                     )
                     self._disk_error_workers.discard(worker)
                     usage.record_job(sum(item.forward_count for item in self._workers))
-                    if isinstance(runner, GateRunner):
-                        with self._pause_background_work():
-                            await runner.prepare_next_gate()
+
+    async def _poll_job(self, runner: _Runner, kinds: tuple[JobKind, ...]) -> Job | None:
+        """Prepare the next gate during the poll, or an unprepared validator would take it."""
+        skipped_kind = JobKind.AUDIT if self._auditor.is_replaying else None
+        poll = asyncio.create_task(
+            self._client.poll_job(
+                secret_data_hash=runner.worker.secret_data_hash,
+                kinds=tuple(kind for kind in kinds if kind is not skipped_kind),
+            )
+        )
+        try:
+            if isinstance(runner, GateRunner):
+                with self._pause_background_work():
+                    await runner.prepare_next_gate()
+            return await poll
+        finally:
+            poll.cancel()
 
     @contextmanager
     def _pause_background_work(self) -> Iterator[None]:
