@@ -19,7 +19,8 @@ async def test_relay_resumes_only_after_its_own_pause(monkeypatch, is_paused, ex
         progress.is_paused = request.is_paused
 
     client = AsyncMock(submit_request=submit_request)
-    relay = Relay(Mock(), client, Mock(), Mock(), pool, 1, Mock(), progress, None, Mock())
+    scenario = Mock(turn_seconds=4.0)
+    relay = Relay(scenario, client, Mock(), Mock(), pool, 1, Mock(), progress, None, Mock())
     for is_exhausted in (False, True, False, False):
         pool.is_exhausted = is_exhausted
         await relay._update_pause()

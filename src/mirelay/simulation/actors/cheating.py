@@ -2,16 +2,20 @@
 
 import asyncio
 import dataclasses
+from pathlib import Path
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.contributor.pacing import TurnBudget
 from mirelay.contributor.state import Device
 from mirelay.contributor.submission import EncodedTurn
+from mirelay.contributor.trainer import Trainer
 from mirelay.contributor.work import WorkOptions
+from mirelay.protocol.network import TaskSpecification
 from mirelay.protocol.records import Turn
 from mirelay.simulation.actors.contributor import LAST_MOMENT_SHARE, ActorContributor
 from mirelay.simulation.strategies.strategy import Category, Strategy, StrategyContext
+from mirelay.tasks.pretrained.task import PretrainedTask
 from mirelay.validation.public_limits import adapt_limits
 from mirelay.weights.model_weights import Weights
 
@@ -40,6 +44,14 @@ class StrategyContributor(ActorContributor):
         self._slot_ms = 0
         self._recent_versions: list[Weights] = []  # Oldest first, up to `follower.head`.
         self._early_weights: tuple[Weights, Weights] | None = None  # A parent and its result.
+
+    def create_trainer(self, task: TaskSpecification, task_file: Path | None) -> Trainer:
+        """All cheaters have the same examples, so they compute the frozen layers once."""
+        trainer = super().create_trainer(task, task_file)
+        if isinstance(trainer.runner.task, PretrainedTask):
+            path = self.device.directory.path.with_name("cheater-prefixes.sqlite")
+            trainer.runner.task.prefix_cache.shared_path = path
+        return trainer
 
     async def obtain_version(self, version: int) -> None:
         synchronizer = self.head_tracker.synchronizer

@@ -13,7 +13,7 @@ from mirelay.simulation.performance.timed_contributor import TimedContributor
 
 def _lower_thread_priority() -> None:
     if sys.platform == "linux":  # Elsewhere, a priority applies to the whole process.
-        os.nice(19)
+        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
 
 
 _PREPARATION_EXECUTOR = ThreadPoolExecutor(1, "preparation", _lower_thread_priority)
