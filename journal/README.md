@@ -69,6 +69,7 @@ list the open ones. [Fault schedules](fault-schedules.md) describes what the sim
 - [The steering protocol](steering-protocol.md): how the rate, the metric and the limits reach each turn.
 - [The score](pay-score.md) and [the reward](pay-formula.md): pay in standard errors, and its suspension.
 - [Pay and exports on a plateau](plateau-pay.md): why SGD turns earn little, and a longer export window.
+- [Likely pay](pay-forecast.md): the forecast, and spreading a large collection over turns.
 - [Against pooled training](pooled-comparison.md): four real tasks, and attacks on the gate.
 - [Undo](undo.md): subtracting one turn, and when the parent is restored instead.
 - [The validation rule](validation-rule.md): cached outputs against the repaired slope test.
@@ -86,6 +87,7 @@ list the open ones. [Fault schedules](fault-schedules.md) describes what the sim
 - [The adversarial review](adversarial-review.md): attacks with full knowledge of the rule.
 - [The cost of checking](checking-cost.md): each saving, and the missed target.
 - [Validators' CPU time](validator-cpu.md): whole processes, and one cache for gates and audits.
+- [Scaling validators](validator-scaling.md): gates, audits and steering at 25M trained parameters.
 - [Sharding](validator-sharding.md): one gate on several validators.
 - [Secret rotation](secret-rotation.md): changing the validators' dataset without a restart.
 
