@@ -14,8 +14,17 @@ The replica's threshold is 20,000 objects, so a full collection needs two millio
 | Collect only the young generations by time | A connection that is open during one collection is old afterwards. |
 | Break the cycles | They pass through tracebacks and asyncio's transports, and the next one would go unnoticed. |
 
-**Fix.** The replica freezes its imports, and runs a full collection every 15 s, or less often so that collections take at most 0.1% of the time.
+**Fix.** The replica freezes its imports, and runs a full collection every 15 s, or less often so that collections take at most 0.3% of the time.
+That alone did not suffice: the memory in use stayed near 50 MB, but the heap grew from 118 to 170 MB between versions 1,000 and 2,200. So each collection is followed by `malloc_trim`.
 
-**Cost.** With 15,000 connections, a pause of 0.5 s every 500 s. That is arithmetic on an [earlier measurement](../overload.md).
+| Resident MB near version | 500 | 1,000 | 2,200 | 5,000 |
+|---|---|---|---|---|
+| Before, with a slower workload | 283 | | | |
+| Collections, at 0.1% | 191 | 206 | 260 | |
+| Collections at 0.3%, and the trim | 185 | 187 | 200 | 231 |
+
+Validators cause most of these connections: each job ends by cancelling a long poll. That was read from the code, and is unchanged.
+
+**Cost.** With 15,000 connections, a pause of 0.5 s every 170 s. That is arithmetic on an [earlier measurement](../overload.md).
 
 **Test.** `tests/replica/test_garbage_collection.py` checks the schedule, and the long chain measures the effect.
