@@ -76,6 +76,7 @@ A class has about 10 secret examples, and honest skewed turns also move single c
 | 8 wrong labels in each turn, not 32 | No turn refused, recall 49. Once the class's loss is high, more poison hardly raises it. |
 | **The pair of classes that the output layer's deltas confuse most** | `natural`: 9 of 13 refused, no honest turn, recall 69 against 69. An SGD classifier: 19 of 24 in a replay. |
 | The same under `whitened-muon` | **0 of 12, recall 69 against 80.** The pair shifts by 4 deviations and not 30, and the largest honest shift is 7. None of 24 replayed variants helped. |
+| 17 more statistics of the output layer: decorrelated rows, the class's own logit, the pair's margin | In a replay of 80 turns at depth 5, the relabelled pair's sum stayed under a third of the highest honest one. Its shift fades from 5 to 1 deviations once the poison is absorbed. Recall was 78 against 92. |
 
 ## What failed, and wrong guesses
 
@@ -87,6 +88,12 @@ A class has about 10 secret examples, and honest skewed turns also move single c
   and on `speech`, 4 of 36 honest deltas exceeded the limit. Copies are refused on secret coordinates, and the audit does not pay them.
 - **Fractional scales** were not measured. A version is the hash that its author declared, so they would need another round trip.
 - **The gate cannot rescue an unstable recipe.** With `natural` on `speech`, honest turns raised the loss by 5 nats, and 16 of 36 were refused. With `whitened-muon`, none of the first 23 was.
+
+## Refusals at the cap (F1580, open)
+
+A preconditioned turn with several updates is scaled to the cap, where the penalty on its norm uses 1.8 of the 2.2 standard errors that the slope may lack. As the true slope tends to 0 near a plateau,
+that refuses 35% of such turns, without any evaluation. A `next-byte` network with `whitened-muon` and 1,024 examples a turn refused 311 of 808, and 5% with its default, Muon. Large photo collections
+late in a chain probably suffer too. Passing these turns on to the test at the midpoint would fix it, but that test is easier to satisfy with averaging. It was not changed without a new run of the attacks.
 
 ## The serial path
 

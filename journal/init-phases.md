@@ -42,7 +42,7 @@ final one. The wheel's dependencies came from the development environment. No se
   metric 339. The audit backlog stopped the chain for five minutes, so I raised `max_audit_backlog`, and shortened `window_ms` to a minute, for chat and speech. No timeout was changed.
 
 - Photos and speech had 30 of 30 turns accepted, and chat 30 of 32. The median rewards were 9, 14 and 18 credits of 100. The photo contributor's memory is from a 31st turn.
-- **Speech missed its aim (F1191, open).** Two epochs left version 0 at 24% word errors, where four epochs of Muon with a decaying rate reach 2.3%, and 30 turns did not close that gap. I had assumed
+- **Speech missed its aim (F1191, [since fixed](version-0.md#muon-until-the-loss-stops-falling-f1191)).** Two epochs left version 0 at 24% word errors, where four epochs of Muon with a decaying rate reach 2.3%, and 30 turns did not close that gap. I had assumed
   that the chain would soon make up for a short version 0. Steering quadrupled the rate, so the initial one was too low as well. Nothing was changed afterward, because that
   would tune on the reported data. Next, try steering the rate while version 0 trains, on other data.
 
