@@ -87,9 +87,9 @@ def test_noise_copies_and_averages_earn_little(chain):
     assert mean(result.credits for result in results) < compute_honest_pay(chain) / 5
 
 
-@pytest.mark.parametrize(("is_sgd", "expected_cosine"), [(False, 1), (True, 0)])
+@pytest.mark.parametrize(("is_filtered", "expected_cosine"), [(False, 1), (True, 0)])
 def test_deltas_of_sgd_are_new_although_they_share_their_steepest_direction(
-    tmp_path, is_sgd, expected_cosine
+    tmp_path, is_filtered, expected_cosine
 ):
     """F1275: such turns counted as repetitions, and earned almost nothing."""
     manifest = RandomChain(tmp_path).runner.manifest
@@ -99,7 +99,7 @@ def test_deltas_of_sgd_are_new_although_they_share_their_steepest_direction(
     metric = Metric(manifest, {"weight": TensorMetric(columns=columns)})
     deltas = np.random.default_rng(0).standard_normal((2, len(curvatures)), np.float32)
     deltas[:, 0] = 100
-    history = DeltaHistory(len(curvatures), 0, is_sgd=is_sgd)
+    history = DeltaHistory(len(curvatures), 0, is_filtered=is_filtered)
     first, second = (history.create_sketch(metric, delta).whitened for delta in deltas)
     assert np.corrcoef(first, second)[0, 1] == pytest.approx(expected_cosine, abs=0.1)
     assert np.linalg.norm(first) == pytest.approx(1e4, rel=0.01)

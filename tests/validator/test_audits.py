@@ -33,12 +33,13 @@ async def test_no_combination_of_undone_deltas_is_paid(chain, event):
         assert await chain.score_delta(auditor, delta) < honest_score / 10
 
 
-async def test_change_to_sgd_replays_the_history_into_its_own_file(chain):
+@pytest.mark.parametrize("optimizer", ["task", "muon"])
+async def test_filtered_score_replays_the_history_into_its_own_file(chain, optimizer):
     deltas, auditor = chain.append_versions(60), await chain.start_auditor()
-    recipe = RecipeSettings(optimizer="task")
+    recipe = RecipeSettings(optimizer=optimizer, learning_rate=0.01)
     assert await chain.score_delta(auditor, sum(deltas[:30]), recipe) == 0
     assert await chain.score_delta(auditor, chain.draw_delta(), recipe) > 0
-    assert chain.path.with_name("deltas-sgd.sqlite").exists()
+    assert chain.path.with_name("deltas-filtered.sqlite").exists()
 
 
 async def test_history_keeps_only_the_newest_directions(chain, monkeypatch):

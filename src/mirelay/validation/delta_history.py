@@ -15,7 +15,7 @@ from mirelay.weights.model_weights import FloatArray
 RECENT_VERSION_COUNT = 16
 MAX_UNDONE_COUNT = 256
 
-_SGD_VERSION_COUNT = 448  # SGD applies little of a scored direction, so that stays downhill.
+_FILTERED_VERSION_COUNT = 448  # A turn applies little of that direction, so it stays downhill.
 _KEPT_DIRECTION_COUNT = 512  # Each has 33 kB. An older one is recomputed if it is undone.
 _SKETCH_SIZE = 16384
 _SIGNATURE_BIT_COUNT = 512
@@ -47,10 +47,14 @@ class DeltaHistory:
     """
 
     def __init__(
-        self, parameter_count: int, seed: int, path: Path | str = ":memory:", is_sgd: bool = False
+        self,
+        parameter_count: int,
+        seed: int,
+        path: Path | str = ":memory:",
+        is_filtered: bool = False,
     ) -> None:
-        self.is_sgd = is_sgd
-        self._recent_count = _SGD_VERSION_COUNT if is_sgd else RECENT_VERSION_COUNT
+        self.is_filtered = is_filtered
+        self._recent_count = _FILTERED_VERSION_COUNT if is_filtered else RECENT_VERSION_COUNT
         self._database = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
         self._database.executescript(_SCHEMA)
         self._database.execute("INSERT OR IGNORE INTO seeds VALUES (0, ?)", (seed,))
@@ -64,10 +68,10 @@ class DeltaHistory:
     def derive_direction(self, metric: Metric, delta: FloatArray) -> FloatArray:
         """Return the direction that is scored, which has the norm of `delta`.
 
-        A few steep directions, common to all turns, dominate a delta of SGD. Preconditioning it
-        exposes what its examples add (journal/plateau-pay.md).
+        A few steep directions, common to all turns, dominate a delta of SGD or Muon. The inverse
+        metric exposes what its examples add (journal/plateau-pay.md).
         """
-        if not self.is_sgd:
+        if not self.is_filtered:
             return delta
         direction, norm = metric.multiply_vector(delta, -1), metric.compute_norm(from_dlpack(delta))
         return direction.mul_(norm / (metric.compute_norm(direction) or 1)).numpy()

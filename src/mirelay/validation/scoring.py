@@ -24,7 +24,7 @@ from mirelay.weights.model_weights import Weights
 _SAMPLE_SIZE = 64
 _RIDGE = 0.001  # Added to the Gram matrix of unit deltas, which may be linearly dependent.
 _MAX_COSINE, _MAX_SPAN_COSINE = 0.85, 0.95
-_MAX_SGD_SPAN_COSINE = 0.6  # Sketches in an earlier metric explain less of a sum of old deltas.
+_MAX_FILTERED_SPAN_COSINE = 0.6  # Sketches in an earlier metric explain less of an old sum.
 _MIN_DEVIATION_SHARE = 0.5  # Of the reference turn's. A smaller delta scores proportionally less.
 _PARENT_STANDARD_ERRORS = 1.5
 _MIN_OWN_EXAMPLE_COUNT, _OWN_ANCHOR_SHARE = 256, 0.25
@@ -129,5 +129,5 @@ def measure_turn(
         parent_deviation=float(parent_slopes.std()),
         reference_deviation=limits.slope_deviation,
         example_count=gradient.example_count,
-        max_span_cosine=_MAX_SGD_SPAN_COSINE if history.is_sgd else _MAX_SPAN_COSINE,
+        max_span_cosine=_MAX_FILTERED_SPAN_COSINE if history.is_filtered else _MAX_SPAN_COSINE,
     )

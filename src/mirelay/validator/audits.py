@@ -15,7 +15,7 @@ from mirelay.protocol.commands import ReportAudit
 from mirelay.protocol.records import Turn, Version
 from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.tasks.metric.metric import Metric
-from mirelay.tasks.training.optimizers import uses_plain_sgd
+from mirelay.tasks.training.optimizers import needs_filtered_score
 from mirelay.tasks.training.recipe import RecipeSettings
 from mirelay.validation.delta_history import DeltaHistory
 from mirelay.validation.public_limits import GateLimits
@@ -43,7 +43,7 @@ class Auditor:
         self.is_replaying = False  # Audits would wait, so other validators should take them.
         self._client, self._reader, self._lost_versions = client, reader, lost_versions
         self._path, self._generator = path, np.random.default_rng(seed)
-        self._histories: dict[bool, DeltaHistory] = {}  # By `is_sgd`. Each has its own file.
+        self._histories: dict[bool, DeltaHistory] = {}  # By `is_filtered`. Each has its own file.
         self._lock = asyncio.Lock()
 
     async def audit_turn(
@@ -57,9 +57,11 @@ class Auditor:
         recipe: RecipeSettings | None = None,
     ) -> ReportAudit:
         """`versions` are the turn's parent and child."""
-        is_sgd = recipe is not None and uses_plain_sgd(worker.runner.task, recipe, metric.manifest)
-        await self.record_versions(turn.parent_version, metric, is_sgd)
-        with self._open_history(metric, is_sgd) as history:
+        is_filtered = recipe is not None and needs_filtered_score(
+            worker.runner.task, recipe, metric.manifest
+        )
+        await self.record_versions(turn.parent_version, metric, is_filtered)
+        with self._open_history(metric, is_filtered) as history:
             measurement = await worker.run_function(
                 measure_turn,
                 worker.runner,
@@ -78,10 +80,10 @@ class Auditor:
         return ReportAudit(turn.turn_id, subject_hash, score_micros, gradient.example_count)
 
     async def record_versions(
-        self, last_version: int, metric: Metric, is_sgd: bool = False
+        self, last_version: int, metric: Metric, is_filtered: bool = False
     ) -> None:
         async with self._lock:
-            with self._open_history(metric, is_sgd) as history:
+            with self._open_history(metric, is_filtered) as history:
                 while records := await self._fetch_next_records(history, last_version):
                     self.is_replaying = records[-1].version < last_version
                     for previous, record in pairwise(records):
@@ -144,16 +146,16 @@ class Auditor:
         return None
 
     @contextmanager
-    def _open_history(self, metric: Metric, is_sgd: bool) -> Iterator[DeltaHistory]:
-        path = self._path.with_stem(f"{self._path.stem}-sgd") if is_sgd else self._path
+    def _open_history(self, metric: Metric, is_filtered: bool) -> Iterator[DeltaHistory]:
+        path = self._path.with_stem(f"{self._path.stem}-filtered") if is_filtered else self._path
         try:
-            if is_sgd not in self._histories:
+            if is_filtered not in self._histories:
                 count, seed = metric.manifest.parameter_count, self._generator.integers(1 << 63)
-                self._histories[is_sgd] = DeltaHistory(count, int(seed), path, is_sgd)
-            yield self._histories[is_sgd]
+                self._histories[is_filtered] = DeltaHistory(count, int(seed), path, is_filtered)
+            yield self._histories[is_filtered]
         except sqlite3.DatabaseError as error:
             if not isinstance(error, sqlite3.OperationalError):  # That includes a full disk.
-                self._histories.pop(is_sgd, None)
+                self._histories.pop(is_filtered, None)
                 for item in path.parent.glob(f"{path.name}*"):
                     item.unlink(missing_ok=True)
             raise OSError(f"{path}: {error}") from error

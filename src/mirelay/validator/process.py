@@ -31,7 +31,7 @@ from mirelay.storage.files import lock_directory
 from mirelay.storage.keys import load_key
 from mirelay.tasks.compute.heap import retain_freed_memory
 from mirelay.tasks.task import TaskError
-from mirelay.tasks.training.optimizers import uses_plain_sgd
+from mirelay.tasks.training.optimizers import needs_filtered_score
 from mirelay.validator.audits import Auditor
 from mirelay.validator.connection import (
     create_validator_client,
@@ -243,8 +243,8 @@ class _Validator:
                 version = (await self._client.get_head()).version
                 current, task = await terms.fetch_terms(), self._gate_worker.runner.task
                 recipe, _ = current.load_settings(task, version)
-                is_sgd = uses_plain_sgd(task, recipe, current.metric.manifest)
-                await self._auditor.record_versions(version, current.metric, is_sgd)
+                is_filtered = needs_filtered_score(task, recipe, current.metric.manifest)
+                await self._auditor.record_versions(version, current.metric, is_filtered)
                 await asyncio.sleep(_HEAD_POLL_INTERVAL_S)
 
     async def _refresh_gradients(self, gradients: GradientCache) -> NoReturn:

@@ -15,7 +15,7 @@ from mirelay.protocol.steering import Steering
 from mirelay.tasks.metric.blob import decode_metric, encode_metric
 from mirelay.tasks.metric.metric import Metric, create_euclidean_metric
 from mirelay.tasks.task import Dataset, Indices
-from mirelay.tasks.training.optimizers import uses_plain_sgd
+from mirelay.tasks.training.optimizers import needs_filtered_score
 from mirelay.tasks.training.recipe import RecipeSettings
 from mirelay.tasks.training.recipe_training import train_recipe_turn
 from mirelay.tasks.training.runner import ModelRunner
@@ -76,8 +76,8 @@ class OfflineChain:
         self._checker = SecretChecker(runner, secret_data, checker_generator)
         self._samples = deque[FloatArray](maxlen=COPY_VERSION_COUNT)
         self._samples.append(self._checker.copy_detector.sample_weights(model.weights))
-        is_sgd = uses_plain_sgd(runner.task, model.recipe, runner.manifest)
-        self._history = DeltaHistory(len(model.weights.parameters), seed, is_sgd=is_sgd)
+        is_filtered = needs_filtered_score(runner.task, model.recipe, runner.manifest)
+        self._history = DeltaHistory(len(model.weights.parameters), seed, is_filtered=is_filtered)
         self._scores_micros = deque[int](maxlen=PAY_HISTORY_LENGTH)
         self._refusal_count = 0  # Of the head's children.
         blob, manifest = model.metric_blob, model.weights.manifest

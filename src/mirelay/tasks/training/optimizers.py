@@ -50,8 +50,11 @@ def get_task_learning_rate(task: Task, manifest: Manifest) -> float:
     return max(float(group["lr"]) for group in _inspect_optimizer(task, manifest).param_groups)
 
 
-def uses_plain_sgd(task: Task, recipe: RecipeSettings, manifest: Manifest) -> bool:
-    return recipe.optimizer == "task" and isinstance(_inspect_optimizer(task, manifest), SGD)
+def needs_filtered_score(task: Task, recipe: RecipeSettings, manifest: Manifest) -> bool:
+    """Return whether the audit scores a delta times the inverse metric (journal/plateau-pay.md)."""
+    if recipe.optimizer == "task":
+        return isinstance(_inspect_optimizer(task, manifest), SGD)
+    return recipe.optimizer == "muon"
 
 
 def _inspect_optimizer(task: Task, manifest: Manifest) -> Optimizer:
