@@ -46,8 +46,12 @@ Cells are the mean level and the mean honest credits of the same 40 turns, with 
 | `recurrent`, AdamW | 5.7, 22 | | 3.2, 19 | 2.6, 18 |
 | `resnet`, AdamW | 2.1, 10 | | 4.3, 18 | 5.1, 16 |
 | `classification`, Muon, 16 turns | 3.1, 15 | | 4.2, 21 | 4.2, 22 |
+| The same on Fashion-MNIST, turns of 9 steps, seed 0 | 1.5, 1 | | 3.2, 20 | |
+| `masked-photos` on it, Muon, 30 turns, seed 0 | 7.2, 18 | | 12.2, 20 | |
+| `text`, Muon, 30 turns, seed 0 | 16.4, 22 | | 15.4, 24 | |
 
-It applies only if the task's own optimizer is `torch.optim.SGD`. AdamW gains on one task and loses on another, so `resnet` remains underpaid (F1581). A power of -0.5 may suit it.
+It applies to Muon, and to a task's own `torch.optim.SGD`. I first left Muon out, until a run on real processes paid about 6 of 45 turns of `classification`.
+Offline, 35 instead of 5 of 40 are now paid, and six strategies without data earn at most 0.08 of honest pay. AdamW gains on one task and loses on another, so `resnet` remains underpaid (F1581). A power of -0.5 may suit it.
 The sketches of the two kinds cannot be compared, so each kind has its own file, and a change of the optimizer replays the chain.
 
 **The first version opened a worse hole, which the four probes above missed.** SGD applies little of the scored direction, so an old delta's stays downhill.

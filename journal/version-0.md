@@ -57,7 +57,7 @@ These are single runs on [Arabic Speech Commands](pooled-comparison.md#with-the-
 | The same with a steered rate | 12 | 0.041 | 0.074; 7.7 |
 | Muon at 0.001, batches of 8 | 1; 3 | 0.039; 0.039 | 0.071; 7.0 |
 | Muon at 0.002, batches of 32 | 1 | 0.037 | 0.076; 8.2 |
-| **Muon at the searched rate,** seed 1 | 4 | 0.025 | SPEECH_V0 |
+| **Muon at the searched rate,** seed 1 | 4 | 0.025 | 0.077; 6.8 |
 
 With the steered rate, the scenario's time limit ended version 0 after five epochs, at 14.6 word errors, and 45 turns reached only 7.9, against 5.3 for the operator alone.
 
