@@ -1,6 +1,7 @@
 """Scores models on the test set."""
 
 import asyncio
+import math
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -21,6 +22,8 @@ from mirelay.validation.turn_settings import load_turn_settings
 from mirelay.weights.model_weights import Weights
 
 _MAX_SHARD_COUNT = 8
+# With so many frozen parameters, float32 and large batches would take a quarter of an hour.
+_LARGE_FROZEN_COUNT, _LARGE_BATCH_SIZE = 100_000_000, 16
 
 _BatchScore = tuple[torch.Tensor, Mapping[str, torch.Tensor]]
 
@@ -36,8 +39,15 @@ class ScoringSet:
     def __init__(self, task: Task, dataset: Dataset) -> None:
         self.task = task
         self._runner = ModelRunner(task)
-        select_evaluation_backend(self._runner, self._runner.create_initial_weights(0), dataset)
-        self._batches = list(self._runner.load_batches(dataset, np.arange(len(dataset))))
+        runner, indices = self._runner, np.arange(len(dataset))
+        frozen_count = sum(spec.element_count for spec in runner.manifest.frozen_specs)
+        is_large = frozen_count >= _LARGE_FROZEN_COUNT
+        weights, delta_norm = runner.create_initial_weights(0), math.inf if is_large else 0.0
+        select_evaluation_backend(runner, weights, dataset, delta_norm=delta_norm)
+        parts = np.array_split(
+            indices, math.ceil(len(indices) / _LARGE_BATCH_SIZE) if is_large else 1
+        )
+        self._batches = [batch for part in parts for batch in runner.load_batches(dataset, part)]
 
     def score_weights(self, weights: Weights, thread_count: int = 1) -> Score:
         shard_count = max(thread_count // torch.get_num_threads(), 1)
