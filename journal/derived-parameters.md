@@ -20,7 +20,7 @@ This gives 0.96 bits and 4 s at 25M, and 0.6 bits and 11 s at 200M, where the ha
 
 ## Scheduling at that rate
 
-The changes from here on are [not in the product yet](unmerged-changes.md).
+Of the changes from here on, the product has only the admission of prepared devices. [F1541](bugs/F1541-missed-slots.md) shows the need for the threshold.
 
 `python -m benchmarks.pipeline headline` runs the real scheduler with **modelled** devices: 200 newcomers that each prepare for 1 to 5 minutes
 after their call, with 5% vanishing and 10% cheating. Each row is one run of 36 virtual minutes with seed 0, so differences of 5% mean nothing.
@@ -43,10 +43,9 @@ And the second row's change was to reduce a contributor's download. It gave 193 
 ## Without a measurement of their own
 
 - A device announces itself, and follows the head, only after its frozen layers are cached. Such a call lasts 30 minutes longer.
-- The next ready member starts no optional step. By arithmetic that saves up to half a step.
 
 ## Open
 
 - The modelled p99 gap is 3.4 to 4.5 times the median, and the target is 3.
 - Uploads are sequential chunks of 1 MiB, so 15 MB cost 15 round trips.
-- Not tried: a small last batch, keeping the poll's TLS connection, prefetching during the gate, and leadership near the validators.
+- Not tried: keeping the poll's TLS connection, prefetching during the gate, and leadership near the validators.
