@@ -41,11 +41,6 @@ from tests.contributor.network import EXAMPLES_PER_TURN, Network
 from tests.releases.create_archive import ACCOUNT_NAMES, REPLICA_COUNT, VOUCHER_AMOUNT
 
 ARCHIVE_PATHS = sorted((Path(__file__).parent / "archives").glob("*.tar.xz"))
-UNRELEASED_TAGS = {  # Until the release adds its archive.
-    *("turn_deferred", "upgrade_rules", "report_steering", "steering_changed"),
-    *("undo_version", "cancel_undo", "report_undo", "undo_requested", "undo_cancelled"),
-    *("set_enrollment", "enrollment_changed"),
-}
 
 
 def extract_archive(path, directory):
@@ -134,7 +129,7 @@ def test_archives_have_every_command_event_and_outcome(tmp_path):
     stored |= {item.outcome for item in items if isinstance(item, events.TurnClosed)}
     unions = (commands.Command, commands.Request, events.Event)
     tags = {member.__struct_config__.tag for union in unions for member in union.__args__}
-    assert {*Outcome, *tags} - stored == UNRELEASED_TAGS
+    assert not {*Outcome, *tags} - stored
 
 
 def test_backup_restores(directory):
