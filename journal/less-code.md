@@ -3,29 +3,29 @@
 ## The problem, and the result
 
 Release 0.3.0 had 63,479 lines of source, after growing by a quarter in one release. The aim for 0.4.0 was to end no larger, with all new features.
-**It is missed by 8,295 lines.** The clean-up below removed 136 lines, and its new packages, modules and longer names added 118 again.
+**It is missed by 8,351 lines.** The clean-up below removed 136 lines, and its new packages, modules and longer names added 118 again.
 
 These are the lines of `src/**/*.py`, blank ones included. `cli` includes the two top-level files. Other work continued between the last two counts.
 
-| Package | 0.3.0 (2ed6c393) | Before the clean-up (63d6598a) | After (4288a1bf) | Since 0.3.0 |
+| Package | 0.3.0 (2ed6c393) | Before the clean-up (63d6598a) | After (3450deb7) | Since 0.3.0 |
 |---|---|---|---|---|
-| `tasks` | 7,346 | 11,593 | 11,634 | +4,288 |
+| `tasks` | 7,346 | 11,593 | 11,639 | +4,293 |
 | `cli` | 3,864 | 4,806 | 4,824 | +960 |
-| `simulation` | 10,507 | 11,410 | 11,429 | +922 |
-| `contributor` | 4,121 | 5,000 | 5,042 | +921 |
+| `simulation` | 10,507 | 11,410 | 11,459 | +952 |
+| `contributor` | 4,121 | 5,000 | 5,046 | +925 |
 | `protocol` | 3,138 | 3,542 | 3,551 | +413 |
 | `client` | 3,822 | 4,195 | 4,218 | +396 |
-| `operator` | 6,202 | 6,483 | 6,573 | +371 |
-| `validator` | 1,785 | 2,003 | 2,093 | +308 |
+| `operator` | 6,202 | 6,483 | 6,571 | +369 |
+| `validator` | 1,785 | 2,003 | 2,105 | +320 |
 | `weights` | 1,246 | 1,526 | 1,526 | +280 |
 | `ledger` | 2,882 | 3,059 | 3,065 | +183 |
 | `consensus` | 2,892 | 3,019 | 3,019 | +127 |
 | `storage` | 887 | 920 | 920 | +33 |
 | `scheduling` | 1,451 | 1,465 | 1,463 | +12 |
 | `format1` | 1,102 | 1,102 | 1,102 | +0 |
-| `replica` | 9,586 | 9,250 | 9,270 | -316 |
-| `validation` | 2,648 | 1,936 | 2,045 | -603 |
-| Total | 63,479 | 71,309 | 71,774 | +8,295 |
+| `replica` | 9,586 | 9,250 | 9,273 | -313 |
+| `validation` | 2,648 | 1,936 | 2,049 | -599 |
+| Total | 63,479 | 71,309 | 71,830 | +8,351 |
 
 The large deletions had come with the new turn and gate: [fees for time](slots.md), [the racing against changes in `DATA`](contributor-under-slots.md#changes-in-data),
 [reconstructed payouts](payout-export.md), [the rules 2 and 3](retired-rules.md) and the old gate's calibration. They show only in `replica` and `validation`.
@@ -61,7 +61,7 @@ discards a trained turn of a task with child processes ([F834](bugs/F834-group-s
 
 | Candidate | Lines | Why it stayed |
 |---|---|---|
-| `simulation` | 11,429 | `demo` needs it, and it has the checker. A second distribution would move lines, and remove none. |
+| `simulation` | 11,459 | `demo` needs it, and it has the checker. A second distribution would move lines, and remove none. |
 | `format1` | 1,102 | That format stored only commands, so its ledgers cannot be read without its rules. |
 | The replica's workers | 750 | They leave the main process time for consensus ([serving-workers.md](serving-workers.md)). The read target was not measured with a mirror instead. |
 | Challenges with evidence; `network rehearse` | 445; 420 | Documented features. The benchmarks also use the rehearsal's offline chain. |
