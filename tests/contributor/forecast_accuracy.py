@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 
 from mirelay.contributor.pay_forecast import CollectionSize, forecast_pay
+from tests.contributor import network as network_module
 from tests.contributor.network import run_network, write_dataset
 from tests.contributor.scripted import ScriptedOptions
 
@@ -53,5 +54,6 @@ async def measure_turns(directory, online_count):
 
 
 if __name__ == "__main__":
+    network_module.TIMEOUT_S = 900  # It covers the wait in the queue.
     with tempfile.TemporaryDirectory() as name:
         asyncio.run(measure_turns(Path(name), int(sys.argv[1])))
