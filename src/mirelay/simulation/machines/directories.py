@@ -46,7 +46,7 @@ def write_machine_directories(
                 str(path.relative_to(directory))
                 for path in network.contributor_data.collection_paths
             ),
-            test_data_path=str(network.test_data_path.relative_to(directory)),
+            test_data_path=network.test_data_path.name,
         )
         target = directory / MACHINES_DIRECTORY_NAME / name
         layout = NetworkLayout(target / NETWORK_DIRECTORY_NAME)
@@ -57,13 +57,15 @@ def write_machine_directories(
                 source = network.layout.get_node_directory(role, index)
                 source.rename(layout.get_node_directory(role, index))
         _transfer_accounts(plan, directory, target)
+        if REFERENCE_SHARE in shares:
+            copy_private_data(network.test_data_path, target / plan.test_data_path)
         plan.save(target)
 
 
 def _transfer_accounts(plan: MachinePlan, source: Path, target: Path) -> None:
     data_paths = {account.data_path for account in plan.accounts}
     if REFERENCE_SHARE in plan.shares:
-        data_paths |= {*plan.honest_shards, plan.test_data_path}
+        data_paths.update(plan.honest_shards)
     for path in data_paths:
         (target / path).parent.mkdir(exist_ok=True)
         copy_private_data(source / path, target / path)
