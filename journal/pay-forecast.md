@@ -30,3 +30,14 @@ A run with 12 contributors online, one replica and one validator in one process,
 Of 184 rewards with a forecast, 164 were in its range. The mean prediction was 20.2, and the mean reward 18.5.
 Of 197 waits with an estimate, from the client's start to its first step, 93 were in its range and 104 longer.
 The median wait was 20.4 s, and the median range 0.0 to 20.4 s.
+
+That range ended at the mean wait. With fewer tickets than calls, the queue is first in, first out, and the only modelled variance was that of the draw.
+The range now includes the variance of the intervals between versions, and of their estimated mean.
+
+| `python -m tests.contributor.forecast_accuracy N`, on shared cores | Waits in the range; longer | Median wait; median upper end, s | Rewards in the range | Mean prediction; mean reward |
+|---|---|---|---|---|
+| 12 online | 157; 43 of 200 | 16.9; 19.8 | 157 of 184 | 24.1; 20.5 |
+| 30 online | 151; 49 of 200 | 11.5; 20.2 | 130 of 166 | 23.3; 19.7 |
+
+The range is meant to hold eight of ten waits. An earlier try with 12 online, during which other programs halved the chain's rate, had 67 of 102
+in the range and ended with the script's timeout. The forecast of pay is about 18% too high in both runs.
