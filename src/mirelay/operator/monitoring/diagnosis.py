@@ -36,7 +36,7 @@ _REMEDIES = {
         "Run `mirelay network set-recipe` with other settings, such as optimizer=adamw, and ask "
         "for collections that mix classes. If the accounts cheat, run `mirelay network exclude`."
     ),
-    "queue_empty": "Give contributors the output of `mirelay network invite` and `voucher`.",
+    "queue_empty": "Give contributors the output of `mirelay network link`.",
     "nobody_online": (
         "Contributors must run `mirelay contribute`, reach the public ports, agree to "
         "deposit={network.parameters.deposit} and have "
