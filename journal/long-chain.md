@@ -42,9 +42,10 @@ The median gap between versions was 0.39 s, the 99th percentile 1.6 s and the lo
   and it ended at 231 MB for the last 500 versions. That suggests a plateau, which only a longer run can show.
 - **A replica with an empty disk needs time in proportion to the chain:** 53 s at version 1,215 and 190 s at 3,945. It replays the whole log and fetches every unarchived blob.
   The second recovery explains the replicas' CPU time in the last interval: versions 4,501 to 5,000 cost 0.50 s each.
-- **Pay ran out before the chain did.** Of each 1,000 settled honest turns, 36, 85, 208, 655 and then about 900 earned nothing. The model had stopped improving, with a held-out loss
+- **Pay ran out before the chain did.** Of each 1,000 settled honest turns, 36, 85, 208, 655 and 944 earned nothing. The model had stopped improving, with a held-out loss
   of 2.51, 2.48 and 2.47 at versions 1,152, 2,816 and 4,096. `init` had warned that 1,024 secret examples last 146 to 341 turns.
-- The gate refused 247 honest turns, or 5%.
+- The gate refused 247 of 5,247 honest turns. It accepted 20 of 117 submissions of cheaters, which earned 30 credits in all.
+- The harness held version 5,020 until all 112 faults had ended. Its checker then found no violation of a promise. The test loss fell from 3.49 to 2.46.
 
 ## Earlier attempts
 
