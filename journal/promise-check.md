@@ -377,6 +377,32 @@ It had no violation before or after the restore, reached all required coverage, 
 The checker now requires the exact reward. It selects the recent scores itself, but calls Mirelay's formula, so it cannot find an error in that.
 Scripted members use their turn's metric and limits, and shrink a delta as the client does, except for noise and harm.
 
+## With a pretrained model, links and power losses
+
+The check had only a synthetic model, and no machine lost an unsynced write unless it ran on a cluster. [The final runs](final-runs.md) has the results.
+
+| Combination | How it occurs | Checked by |
+|---|---|---|
+| Frozen blobs with the archive, an empty disk, a backup and a restore | `--photos` fine-tunes one attention layer of DINOv2-Small on 28 pixels. Nodes have no hub, and the mirror lies. | The hash of each snapshot and blob. Each isolated replica also serves every 64th version whole, with its `frozen_hash`. |
+| Repair | On each replica in turn, a bit flips in every frozen blob and in a segment. Then all machines reboot. | The files get their hashes back without a restart. |
+| A race with an undo, alone and with a leader change | Staged between the uploads and the submissions | The checks of promise 2 |
+| A link with payouts | Half of the contributors join by link, and withdraw their rewards. Scripted accounts redeem it twice at once, exhaust it, and try to withdraw the deposit. | The derived transfers of sponsored credits, the link's limit, and the paid totals |
+| A link with a restore | One contributor joins after the backup, and again after the restore. | It must have a turn accepted. |
+| Unsynced writes | With `--power-loss`, each node has an ext4 image. A kill shuts it down without a flush of the journal. All 14 also lose power together, three times. | Every other check. A file without an fsync shows that the loss occurred. |
+
+An fsync on ext4 commits the whole journal, so these images hide a missing fsync of a directory. The simulated power loss of `faults.toml` finds that, but trusts SQLite and RocksDB. Each covers the other's gap.
+
+The pretrained workload has no backdoor and no harmful turn, so it upholds no challenge and runs no mutations. It may wait three times as long for a state of the ledger.
+
+**What failed in the check itself.**
+
+- The load and the proxies between replicas shared an event loop. On busy cores, the load delayed the links by seconds, no election finished, and the retries of the load kept it so for two minutes.
+  The proxies now have their own process. No fault, limit or check changed with that.
+- Collections of 24,000 symbolic links took 12 s to scan, so the contributors rightly declined their turns. A link costs about 0.5 ms, because its target's path is checked for private names. They are hard links now.
+- Two other defects ended runs: an unmount before a killed child had closed its files, and a client that kept its position across the restore.
+
+A contributor's or validator's copy of the frozen blobs has no fsync. After a power loss it was downloaded again, which costs only time.
+
 ## Open
 
 - If a majority of logs is damaged within one scrub pass and all replicas restart, the longest intact

@@ -42,7 +42,7 @@ A last audit checked the outcomes. **Run** means that it ran the test on the fix
 | D2: an unconfirmed refusal costs the minimum | **Open:** [F272](bugs/F272-late-refusal-fee.md) | Run |
 | D3: an outage costs no fee | Fixed: [F274](bugs/F274-withdrawal-after-fault.md). **Open:** [F271](bugs/F271-low-bandwidth-everywhere.md), [F278](bugs/F278-partial-outage.md) | Run |
 | D4: a minority's clients pay nothing | Mostly fixed, and the rest is **open**: [F273](bugs/F273-late-minority-partition.md) | Expected failure run; fix read |
-| D5: a turn survives a replica's failure | [136 of 136 did](final-runs.md) with one fault at a time, but 33 of 59 with overlapping faults. The manual took the weaker statement. **Open:** [F906](bugs/F906-replica-failure-voids-turn.md) | Read |
+| D5: a turn survives a replica's failure | [136 of 136 did](earlier-runs.md) with one fault at a time, but 33 of 59 with overlapping faults. The manual took the weaker statement. **Open:** [F906](bugs/F906-replica-failure-voids-turn.md) | Read |
 | D6: a refused request never applies | The manual took the weaker statement. **Open:** [F907](bugs/F907-copy-of-refused-request.md). Repeating a refused request is intended: `test_refused_submission_costs_nothing_and_can_be_repeated` | Run |
 | D7: a refusal costs nothing | True of requests, by that test. Fees of refused honest turns are **open**: [F71](bugs/F71-honest-refusals.md) | Run; F71 read |
 | D8: poison loses money | **Open:** [F68](bugs/F68-poison-in-lineage.md), [F70](bugs/F70-paid-without-new-examples.md), [F109](bugs/F109-damage-inside-training.md) | Read |
@@ -55,4 +55,4 @@ A last audit checked the outcomes. **Run** means that it ran the test on the fix
 | **Weakened checks** | | |
 | B1: the scripted backdoor had four times the margin | The default is ordinary again, and `test_ordinary_backdoors_are_overturned` covers it: [F67](bugs/F67-ordinary-backdoor.md). Three older tests still pass `temperature=4`. | Run |
 | B2: the promise check admitted harmful turns | Restored: no turn with the behavior `harm` may be accepted, so the check can fail through [F68](bugs/F68-poison-in-lineage.md). Its mutation tests only the additional bound on the loss. | Read |
-| B6: two scenarios avoided convergence | Restored: neither sets `prototypes_per_class`. [The final runs](final-runs.md) include both. | Read |
+| B6: two scenarios avoided convergence | Restored: neither sets `prototypes_per_class`. [The final runs](earlier-runs.md) include both. | Read |

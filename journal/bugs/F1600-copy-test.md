@@ -1,0 +1,23 @@
+# F1600 and F1601: two gaps of the gate's test for copies
+
+**Found by** three reproductions of earlier bugs, at bb5b99fd ([final runs](../final-runs.md)). Both are open. No credit moved wrongly in any of them.
+Each ran once, without its control, so the causes come from reading the code.
+
+## F1600: a validator may know only 4 of the last 32 deltas
+
+| Case | Result |
+|---|---|
+| Half of a delta that is 10 to 18 versions old, as the first job of a restarted validator | 2 of 3 were accepted, and earned nothing |
+| The mean of the last 8 versions, after a revert of 260 | Accepted, and earned nothing |
+
+**Cause.** `GateRunner.sample_ancestors` rebuilds only the newest 5 versions, and takes older ones only from memory. That keeps a takeover of the gates short.
+The audit's history of deltas is on disk and complete, which is why the copies were not paid. The second case has another possible cause: a delta that clearly helps is refused only above a cosine of 0.95.
+
+**Not fixed.** Rebuilding all 33 versions would delay the first gate after each takeover, and can need the archive after a deep revert. Sampling the older ones in the background would do neither,
+but was not built.
+
+## F1601: honest turns count as copies after the rate is lowered 100-fold
+
+With AdamW, 7 of the 12 honest turns after `set-recipe learning_rate=0.00003` were refused as `copied_delta`. A refusal is free, but repeated ones defer the account.
+
+**Cause.** At so low a rate, consecutive deltas follow the same gradient. The limit on their cosine follows the median of the last 32 versions, which had the old rate.
