@@ -118,6 +118,10 @@ The first run, at 27c5fbe8, accepted 13 honest turns in 723 s, with gaps of up t
 Its requests timed out for more than a minute, and the harness's lag was not recorded then. The same symptom returned with F1500, when one client saturated
 the event loop that also carries the replicas' links. So that loop can cause it. In the timed run, its largest lag was 0.3 s, and the proxies stayed in it.
 
+That was 68 versions an hour, at a load average of up to 40, and the first version came only after 647 s (F1492). At least three honest turns lost their lease, and each validator used 2.5 to 3 cores.
+With a three-block model of the same trained size, a gate took 3 to 7 CPU seconds, an audit 15 to 30, and one steering job 335, which blocked an audit and stopped the chain for 100 s.
+Of the changes that were then waiting, only early slots under attack (2999381e, b372e861) stayed unmerged ([F1541](bugs/F1541-missed-slots.md)).
+
 A rehearsal with six processes on eight cores made versions 2 to 6 at gaps of 7 to 12 s, and then had no prepared newcomer for a minute.
 
 ## Wrong guesses
