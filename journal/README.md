@@ -52,6 +52,7 @@ list the open ones. [Fault schedules](fault-schedules.md) describes what the sim
 - [The queue](queue.md): seniority, the draw, and the abuses of free calls.
 - [The roofline](handoff-roofline.md): the limits of a handoff, and the instrument that measures it.
 - [The pipeline](pipeline.md): each stage's gain, and the choice of the standby policy.
+- [The split step](split-step.md): running most of the last batch before the slot.
 - [Bits and depth](bits-and-depth.md), [the arithmetic of a handoff](serial-arithmetic.md): what short intervals cost.
 - [The segment codec](segment-codec.md): bit-exact lossy deltas, their size and their speed.
 - [The stream plan](stream-plan.md): when to send how many bits.
@@ -164,4 +165,4 @@ list the open ones. [Fault schedules](fault-schedules.md) describes what the sim
 - [Memory growth](memory-growth.md): what grew over hundreds of turns.
 - [5,000 turns](long-chain.md): rate, memory and restarts in a long chain under faults, and the constants that count versions.
 - [Derived parameters](derived-parameters.md): the pace and the segment size from the cost of a handoff.
-- [The turn rate](unmerged-changes.md): the first run with DINOv2-large, and changes that await the whole suite.
+- [The turn rate](turn-rate.md): the timed run with DINOv2-large, and its serial path beside the roofline.
