@@ -69,6 +69,29 @@ One core reaches 230 GFLOPS in bfloat16 and 85 in float32. The 22 frozen blocks 
 That is about 190 CPU s. 600 paid accounts need about 670 versions an hour, for which 32 cores have 170 CPU s each. **One machine is therefore short of
 cores even without a serial path.** Real newcomers bring their own. The large parts are near the processor's limit, so only less work helps.
 
+## Chat, on eight cores
+
+`scenarios/real/target-chat.toml` **has not run at its own size**. This run had eight cores, eight contributors' processes, one validator of six threads,
+`turn_count = 50` and `time_limit_seconds = 780`. It used Schema-Guided Dialogue, with one service in each collection, and seed 1. Its code was that of 7f06a9d3, less a few
+unrelated commits. Version 0 and the limits predate the change to Muon in bb5b99fd.
+
+| Figure | Measured | Target |
+|---|---|---|
+| Paid honest accounts an hour | **130**: 29 in 803 s. Two more earned nothing, and two were refused. | 300 |
+| Test loss; token accuracy | 2.267 to 2.058; 53.3% to 55.4% | |
+| Gap between versions: median and p99 | 14.5 and **106 s** | p99 within 3 medians |
+| The gap of versions 2 to 8, while prepared newcomers were waiting | 7.7 to 9.4 s | 10 s |
+| Mean encoding, upload, commit and gate | 1.7, 1.7, 0.2 and 3.0 s | |
+| Validator's CPU time, of the honest contributors' | **97%** | 25% |
+| A replica's growth; the largest download | 28 GB a day; 189 MB | 100; 300 |
+| Promise violations; accepted cheats | 0; 0 of 5 | |
+
+The long gaps were waits for a prepared newcomer, who got under three of the eight cores. The serial path would permit about 400 versions an hour.
+Two findings are open:
+
+- The validator evaluated in float32, where a gate took up to 23 s and an early audit about 50 CPU s.
+- All 31 accepted turns exceeded the norm's cap and were scaled down, which repeats the encoding on the serial path. The cause is not established.
+
 ## Changes
 
 Few changes ran alone at full size, because one run takes the whole machine for 35 minutes.
