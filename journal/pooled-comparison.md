@@ -48,6 +48,32 @@ Honest turns alone reached 82.5 and 0.498 on CIFAR-10 with seed 1, and 4.10 and 
 With them, those losses changed by -0.8% and +2.0%. At 209b70a9, pooled tokens with seed 1 had a recall of 65 alone, 41 under `flipped-class` and 51 under
 `diluted-flipped-class`; `small-sign-flip`, `disguised-labels` and `reused-data` changed the loss by 0%, -0.7% and -1.0%.
 
+## With the final defaults
+
+Offline chains with depth 5, the derived bits and 10% cheaters. Seed 1 of CIFAR-100 is from 9ddd6480, and the others from bb5b99fd; the commits between change only a trained version 0.
+**All three splits are new,** so compare shares and not scores with the tables above. Scores are the product's. CIFAR-10, single strategies and real processes were not run again.
+
+| Figure (target) | CIFAR-100, accuracy; seeds 1, 2 | Chat, token accuracy; seed 1 | Speech, word errors; seeds 1, 2, 3 |
+|---|---|---|---|
+| Honest collections | 72 of 104 to 600 | 29 of about 104 | 45 of 104 |
+| Operator alone; its loss | 57.6; 1.656 | 51.9; 2.365 | 5.3; 0.078 |
+| Relay; its loss | 74.75, 75.2; 0.892, 0.858 | 53.0; 2.208 | 5.3, 4.5, 4.4; 0.056, 0.042, 0.041 |
+| Pooled; its loss | 77.9; 0.787 | 54.0; 2.125 | 2.7; 0.048 |
+| Gap in points (2) | **3.2, 2.7** | 1.1 | **2.5**, 1.8, 1.7 |
+| Share of the gain (80%) | 84, 87% | **50%** | **0, 31, 35%** |
+| Honest turns refused (3%) | **5** and 1 of 72 | **1 of 29** | **14, 9** and 2 of 45 |
+| With nearly one class (5%) | 0 and **1** of 8 | | |
+| Paid under a fifth of the chain's mean (15%) | 10 and 6 of 72 | 2 of 29 | **38, 19, 20** of 45 |
+| Paid turns of strategies without data | 0 of 4 | 0 of 1 | 1 of 6, with 5 credits |
+
+- The baselines are Muon with seed 0, and had one run each at the best settings above; chat had two, and each cell is its better one. So the true gaps may be larger. Plain transformers scored seed 1 of CIFAR-100 at 75.5, on 5,000 photos.
+- **Speech is no longer worse than the operator alone, but its turns now earn little.** [Version 0](version-0.md#muon-until-the-loss-stops-falling-f1191) nearly solves the secret examples, which are from five other speakers than the test set.
+  Steering then raises the rate to between 4 and 5.3 on noise (F1213), and the slope test refuses turns. With seed 1 and a weaker version 0, no turn was refused and the mean pay was 14 credits instead of 1, but the export had 7.9 word errors.
+- All five refusals in seed 1 of CIFAR-100 were for `group_harm`, at rates of 3.4 to 4.7.
+- Ten of its 72 turns earned nothing: those five, and five with a level of 1 or 2, below the threshold that follows the median. Four of these had nearly one class. In seed 2, 6 did, and on pooled tokens with seed 0, 4 and 2. No threshold was changed, because it limits the pay of deltas from public versions.
+- Chat has 29 collections of the 45 written; the others probably fell below the minimum size once unusable examples were skipped. Its version 0 has a secret loss of 2.298, against 2.349 when `whitened-muon` trained it.
+- The same chat chain with the full orthogonalization instead of the clipped update reached 52.9 and a loss of 2.208, against 53.0 and 2.208, in one run each.
+
 ## Attacks on the tuning seed
 
 Pooled tokens, seed 0, the optimizer `natural`, and earlier thresholds. Cells are accepted turns, and the loss against honest turns alone.
@@ -64,7 +90,7 @@ Pooled tokens, seed 0, the optimizer `natural`, and earlier thresholds. Cells ar
 
 ## Custom tasks against f206eecc
 
-Forty honest offline turns of at most 48 steps, at 29f0c490. Cells are seeds 1 and 2. **Five of ten losses are higher by 0.6 to 2.1%**, and the two tasks near a plateau now pay almost nothing (F1275).
+Forty honest offline turns of at most 48 steps, at 29f0c490. Cells are seeds 1 and 2. **Five of ten losses are higher by 0.6 to 2.1%**, and the two tasks near a plateau then paid almost nothing (F1275, [since fixed](plateau-pay.md#the-fix)).
 
 | Task | Loss before | Loss now | Refused before; now | Mean credits before; now |
 |---|---|---|---|---|
