@@ -1,10 +1,11 @@
 # Validators at a version every 5 s
 
 With DINOv2-large at 112 pixels and 25M trained parameters, three validators used about 600 CPU s a version ([turn-rate.md](turn-rate.md)).
-The sum of their parts is now about 41. **The budget of 18 is missed, and so is a gate of 0.3 s.** The passes are at 70 to 85% of their
-roofline, so only fewer secret examples would close the gap, and each of those cuts weakens a verdict.
+In the first timed run after these changes they used 60, with their start, or 56% of the contributors' CPU time. **The budget of 18 is
+missed, and so is a gate of 0.3 s:** its mean was 3.7 s. The passes are at 70 to 90% of their roofline, so only fewer secret examples
+would close the gap, and each of those cuts weakens a verdict.
 
-All figures are single measurements on four threads of a shared AMD EPYC, with CIFAR-100, seed 0 and 1,024 secret examples.
+The other figures are single measurements on four threads of a shared AMD EPYC, with CIFAR-100, seed 0 and 1,024 secret examples.
 
 ## The roofline
 
@@ -56,6 +57,9 @@ to 0.0195. The gate's limit for noise is near these values, so **such a delta pa
 
 ## Wrong guesses
 
+- That the first six turns are typical. As the scores fell from 0.12 to 0.03, most honest gates became doubtful, and took up to 1,152
+  passes and 9 s. Gates also moved between validators ([F1523](bugs/F1523-gates-moved-after-a-refusal.md)). Evaluating the parent
+  on all 512 examples beforehand would save 384 of those passes on the serial path, and add them to every other gate's CPU time. It was not tried.
 - That the last block needs only its class token. The classifier of DINOv2 also reads the mean of the patches, after a normalization.
 - That copies of the weights and dense decoding matter. They are a tenth of the cost.
 - That the precision explained the 600 CPU s. It explains a factor of 2.2. The logs show jobs that computed the frozen layers, and jobs that ran twice.
