@@ -150,6 +150,7 @@ list the open ones. [Fault schedules](fault-schedules.md) describes what the sim
 - [Real workloads](real-workloads.md): sizes, tuning grids and limits of the four scenarios.
 - [The released recipe on real data](real-baseline.md): the figures that later changes are timed against.
 - [Measuring the relay](relay-measurement.md): biases of the harness, bottlenecks, and tuning the peers.
+- [Beside Flower](flower-comparison.md): time to an accuracy with a pretrained model.
 - [Test time](test-time.md): where the suite's CPU time goes.
 - [Dependency bounds](dependency-bounds.md): testing the lowest allowed versions.
 - [Library assumptions](library-assumptions.md): the code against its libraries' documentation.
