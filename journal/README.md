@@ -160,6 +160,8 @@ list the open ones. [Fault schedules](fault-schedules.md) describes what the sim
 - [The manual](manual.md), [reference details](reference-details.md) and [exact rules](manual-details.md): what the docs leave out.
 - [Earlier figures](earlier-figures.md): measurements that left the manual, with their commands.
 - [The baseline of 0.4.0](round-baseline.md): its commit, and its figures on real data.
+- [Against the baseline](against-baseline.md): alternating runs, in which the rate and the efficiency fell.
+- [Failover at the target pace](failover-at-rate.md) and [the split last step](split-step.md).
 - [The baseline](baseline.md): the first complete relay, with its [report](baseline-report.json).
 - [Validation at full size](full-size-validation.md): validators and replicas at 200M parameters.
 - [The full-size run](full-size-run.md): the target workload on separate machines, with the reports of the [first](full-size-report.json) and the [overlapped](full-size-overlapped-report.json) relay.
