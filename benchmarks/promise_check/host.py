@@ -152,7 +152,10 @@ class Host:
         await self._start_server(name)
 
     async def _wait_for_deletion(self, name: str) -> None:
+        """The archive also has the frozen blobs, which a replica keeps."""
         hashes = set(await self._supervisor.call_observer("/archived-hashes"))
+        frozen_blobs = await self._supervisor.client.fetch_frozen_blobs()
+        hashes -= {item["blob"]["hash"] for item in frozen_blobs}
         directory = self._network.root / name / "data/store/blobs"
         while not hashes.isdisjoint(path.name for path in directory.iterdir()):  # noqa: ASYNC110
             await asyncio.sleep(0.5)
