@@ -1,0 +1,57 @@
+# The long tests after the redesign
+
+Each row is a first result, from a fixed copy of the commit. All ran on one shared machine with 32 virtual cores, at a load average of 40 to 80. Misses are in bold.
+[Earlier runs](earlier-runs.md) are of older code. No run showed a loss of data or a violation of the five promises.
+
+## On the last code
+
+After 27dfb9f4, the source changed only in the score of Muon's turns, the simulation's harness and one message.
+
+| Test | Commit | Cores | Result |
+|---|---|---|---|
+| `scenarios/faults.toml` | 9f156511 | 7, partly shared | No violation in 1,010 faults and 800 accepted turns, in 30 minutes. None of 852 honest turns lost a credit. |
+| [Promise check](promise-check.md#with-a-pretrained-model-links-and-power-losses) with `--photos` (CIFAR-100), `--power-loss`, `--seconds 150` and seed 1606 | 27dfb9f4 | 5, then 9 | No violation before or after the restore, and all required coverage, in 45 minutes. **It needed one intervention** (below). |
+| Deterministic simulator, from seed 112000000 | 9f156511 | Spare time | No failure in 17,750 seeds, nor in 1,000 more at bb5b99fd. **The aim was 100,000,** which takes 650 core-minutes. |
+| The promise check on the synthetic model, with its mutations | | | **Not run** on this code |
+
+The promise check recorded 583,174 exchanges. Before the restore, it had 668 accepted turns, 7 inverses, 7 reverts and 42 races: 3 across a leader change, 4 with a revert and 5 with an undo.
+Nodes lost their unsynced writes 71 times. Without faults, the chain had 0.4 to 0.7 versions a second. The gate refused 234 of the 875 turns of the stock contributors at no cost,
+nearly all as `no_benefit`. Their collections overlap and a turn has about 100 photos, so that share says little about other networks.
+
+**The intervention.** The check waited for the replicas to delete every archived blob, but they rightly keep the frozen ones. Before that phase timed out, the two frozen blobs were moved away by hand for 1.5 s,
+on one replica at a time. No other archived blob remained. The check now exempts them, and no whole run has used that correction.
+
+| Fault of the leader in `faults.toml` | Count | Commit delay p50 | p95 (target: 3 s) | Honest turns that survived |
+|---|---|---|---|---|
+| Kill | 11 | 1.05 s | **5.10 s** | **18 of 22** |
+| Pause | 13 | 1.06 s | 2.20 s | **9 of 13** |
+| Partition | 12 | 1.56 s | **6.31 s** | **22 of 28** |
+
+Other faults overlapped these, and no majority ran for 153 s in all. The gate accepted **18 of 19** `noise` turns, which earned 30 credits together. It had accepted 8 of 19 at c75af33e (F68). The cause of the rise was not examined.
+
+## Before that
+
+| Test | Commit | Result |
+|---|---|---|
+| Promise check, synthetic, seed 1600 | 63d6598a | **Failed:** no leader for two minutes, so starting contributors gave up. Other runs overloaded its cores, and the check's own proxies lagged by over 4 s. |
+| With `--power-loss`, seed 1601 | After 957ca255 | **Ended** during the faults, by a defect of the check's unmount |
+| The same, seed 1602, 100 s of faults | After 567e6f82 | Until the restore: no violation in 215,194 exchanges, 696 turns and 47 power losses, and every mutation detected. It then **ended** by a defect of the check. |
+| The same, seed 1605, 20 s of faults, with an archive that keeps 32 versions | Near 551e3ba7 | No violation before or after the restore. **Failed** for coverage: no upheld challenge, and no revert of a full pipeline. |
+| With `--photos`, seeds 1603 and 1604 | After 567e6f82 | **Stopped,** because the collections scanned too slowly, and **failed** on four cores: an export was refused while no leader was elected. The proxies then got their own process. |
+| Deterministic simulator, from seed 111000000 | 567e6f82 | No failure in 17,500 seeds |
+
+## Reproductions of earlier bugs
+
+There are 113 scripts, written for the rules with fees. They ran at 63d6598a, 957ca255 and bb5b99fd, two at a time on one or two cores.
+The first 15 ran unchanged, and 11 of those failed, all for a changed interface, a removed mechanism or a missing setting. The scripts were then ported to slots, to the metric and to `--keep-keys`, with the same verdicts.
+One more needed a removed option deleted, and then passed.
+
+| Count | Result |
+|---|---|
+| 41 | Passed |
+| 2 | **Show [F1600](bugs/F1600-copy-test.md):** `copy_passes_after_validator_restart` and `deep_revert_empties_copy_detector` |
+| 1 | **Shows [F1601](bugs/F1600-copy-test.md):** `lower_learning_rate_refuses_honest_turns` |
+| 1 | **Shows the open F64:** `three_refusals_disable_copy_limit` |
+| 6 | Reached no verdict. Two of `history` timed out on a shared core, and three of `restore` found their ports taken. `undone_deltas_are_paid_twice` timed out, probably on a deferred deposit. |
+| 7 | Do not apply: they need fees, a single archive, held payouts or an audit backlog. |
+| 55 | **Not run,** for lack of cores. They include all of `serving`, `upgrade` and `models`, and some that no longer apply. |
