@@ -146,6 +146,7 @@ list the open ones. [Fault schedules](fault-schedules.md) describes what the sim
 - [Fault injection](fault-injection.md): faults of real processes, without root.
 - [Separate machines](separate-machines.md): real power losses and links.
 - [The promise check](promise-check.md): an independent checker and its findings.
+- [Earlier runs](earlier-runs.md): the long tests before the redesign.
 - [Real-data simulation](real-data-simulation.md): splitting any dataset, the contributor pool and reusable baselines.
 - [Real workloads](real-workloads.md): sizes, tuning grids and limits of the four scenarios.
 - [The released recipe on real data](real-baseline.md): the figures that later changes are timed against.
