@@ -84,7 +84,7 @@ def describe_pay(pay: PaySummary, outlook: PayOutlook | None) -> str:
     if not pay.settled_count:
         return "No turn is settled yet. The mean reward is about a fifth of the maximum."
     text = (
-        f"Of this network's last {pay.settled_count} turn(s), {pay.paid_count} were paid, with a "
+        f"Of this network's last {pay.settled_count} turns, {pay.paid_count} were paid, with a "
         f"mean reward of {pay.rewards / max(pay.paid_count, 1):,.1f}, "
         f"and {pay.forfeit_count} lost the deposit."
     )

@@ -45,7 +45,7 @@ def _create_finding(
 def assess_data(result: PracticeResult) -> Finding:
     turn_count = result.unused_example_count // result.examples_per_turn
     detail = (
-        f"{result.unused_example_count:,} unused examples, enough for {turn_count:,} turn(s). "
+        f"{result.unused_example_count:,} unused examples, enough for {turn_count:,} turns. "
         f"{result.message}"
     )
     remedy = "Use more varied data of the kind that the network trains on, and check again."
