@@ -13,7 +13,7 @@ from mirelay.protocol import commands
 from mirelay.protocol.api import NO_TURN_ID, JobKind, Presence, SlotState
 from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.config_files import load_config
-from mirelay.protocol.errors import RequestError
+from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ValidatorConfig
 from mirelay.protocol.signing import SigningKey
@@ -107,7 +107,13 @@ class ScriptedContributor(_Poller):
                 float(self._is_trained),
             )
 
-        self.reply = await self.client.send_presence(self.key, create_presence)
+        try:
+            self.reply = await self.client.send_presence(self.key, create_presence)
+        except RequestError as error:
+            if error.code is not ErrorCode.STALE_SEQUENCE:
+                raise
+            # A copy on another route overtook this poll. The real client also polls again.
+            self.reply = await self.client.send_presence(self.key, create_presence)
         if self.reply.turn is not None and self.reply.turn.turn_id > self._turn_id:
             self._turn_id, self._is_ready = self.reply.turn.turn_id, False
 

@@ -79,7 +79,7 @@ def create_network(specification: Path, is_dry_run: bool, directory: Path, as_js
         *(f"  {shlex.join(command)}" for command in commands),
         "Then fund the reward pool:",
         f"  {shlex.join(funding_command)}{'' if settings.pool_funding else ' AMOUNT'}",
-        "Give each contributor the output of `mirelay network invite` and `voucher AMOUNT`.",
+        "Give contributors the output of `mirelay network link --sponsor COUNT`.",
         f"The dashboard will be at {invite.urls[0]}/",
     ]
     result = {
