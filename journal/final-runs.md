@@ -29,6 +29,11 @@ on one replica at a time. No other archived blob remained. The check now exempts
 
 Other faults overlapped these, and no majority ran for 153 s in all. The gate accepted **18 of 19** `noise` turns, which earned 30 credits together. It had accepted 8 of 19 at c75af33e (F68). The cause of the rise was not examined.
 
+`make test` on two cores, in a fresh clone of e4fd3cd1, took 29 minutes and **failed** three of 4,507 tests. Two expected a message that this commit had reworded.
+In `test_cut_off_follower.py`, the scripted contributor ended on an overtaken poll, which the real client repeats. It now repeats it once, and a second reader found the test as strict.
+At that commit, a reader who had not seen the code ran `make demo`, the demo from a wheel and from a git URL, and the tutorial to a paid turn and an export.
+The tutorial's install lacked the constraints file, a port was in use, and two commands with default threads stalled on shared cores. The tutorial now covers all three.
+
 ## Before that
 
 | Test | Commit | Result |
