@@ -145,6 +145,7 @@ list the open ones. [Fault schedules](fault-schedules.md) describes what the sim
 - [Deterministic simulation](deterministic-simulation.md): whole replicas on a simulated clock.
 - [Fault injection](fault-injection.md): faults of real processes, without root.
 - [Separate machines](separate-machines.md): real power losses and links.
+- [The rate on separate machines](rate-on-separate-machines.md): the serial path is the limit.
 - [The promise check](promise-check.md): an independent checker and its findings.
 - [Earlier runs](earlier-runs.md): the long tests before the redesign.
 - [Real-data simulation](real-data-simulation.md): splitting any dataset, the contributor pool and reusable baselines.

@@ -4,7 +4,7 @@
 
 The target is 600 paid honest accounts an hour with DINOv2-large at 112 pixels and 25M trained parameters, and 300 with SmolLM2-360M.
 The first run of `scenarios/real/target.toml` gave 65 and never reached its report. **The timed run gives 367, so the target is missed.**
-[separate-machines.md](separate-machines.md) has the runs that share no cores.
+[Another entry](rate-on-separate-machines.md) has the runs that share no cores.
 
 All runs used a virtual 32-core AMD EPYC with bfloat16 instructions. Each ran once. Rehearsals used CIFAR-100, and the timed run
 Tiny ImageNet, on which nothing was tuned before it.

@@ -7,3 +7,5 @@
 
 **Remedy.** Set a longer `slot_ms`. Starting early only from the third recent failure lowered [a model's](../derived-parameters.md) uploads
 from 1.61 to 1.08 a version. It has not passed the deterministic simulator, and was not merged. A slot that follows the measured handoffs was not tried.
+
+It also occurs [on separate machines](../rate-on-separate-machines.md), so busy cores are not the whole cause.
