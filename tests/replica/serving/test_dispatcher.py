@@ -3,6 +3,7 @@
 import asyncio
 from types import SimpleNamespace
 
+import pytest
 from aiohttp import web
 
 from mirelay.protocol.tls_contexts import TrafficClass
@@ -11,6 +12,14 @@ from mirelay.replica.serving.channel import Channel, RelayedRequest, RelayedResp
 from mirelay.replica.workers.dispatcher import Dispatcher
 
 WRITE, POLL, READ = ("POST", b"/v1/requests"), ("POST", b"/v1/presence"), ("GET", b"/v1/head")
+
+
+@pytest.fixture(autouse=True)
+def freeze_clock(monkeypatch):
+    """A pause of the process would otherwise shorten a batch, or make the backlog overdue."""
+    clock = SimpleNamespace(monotonic=lambda: 0.0, perf_counter=lambda: 0.0)
+    for module in (fair_queue.__name__, traffic.__name__, Dispatcher.__module__):
+        monkeypatch.setattr(f"{module}.time", clock)
 
 
 async def relay_requests(requests):
