@@ -33,6 +33,14 @@ machines differ in speed by up to a factor of 2. `time_limit_seconds` was 840. T
 The first 20 versions took 5.2 s each, and the next 80 took 6.4 to 9.1 s in blocks of 20. All three `flipped-class` turns were paid, 43 credits in all.
 600 an hour needs a mean gap of about 5.3 s. The gate alone is 2.7 s above its roofline on one machine, so a cheaper verdict for doubtful turns is the next step.
 
+## All 200M parameters
+
+One run of `scenarios/full-size.toml` on CIFAR-10, with the same code and sites, 14 laptops, and no ideal relay. **It made 29 versions in the 883 s after its first,
+or 118 an hour, against a target of 200 paid people.** It was stopped before its report, so these figures are from its log, and neither accuracy nor promises were checked.
+
+All 30 versions were honest, and no honest turn was refused. Of the 21 that had settled, 20 were paid. The first 17 versions took 21 s each, or 170 an hour.
+Then gaps of 60 to 90 s appeared, whose cause was not examined. Preparing version 0 and the gate's limits took 30 minutes on eight cores.
+
 ## Wrong guesses
 
 - Busy cores were blamed for the wasted uploads ([F1541](bugs/F1541-missed-slots.md)). With four cores for each laptop, the share is the same, so the slot of 4 s is too short by itself.
