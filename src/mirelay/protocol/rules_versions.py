@@ -1,7 +1,7 @@
 """Which versions of the ledger's rules this release implements (docs/formats.md)."""
 
 # The newest. A new network starts with it, and an existing one when its operator activates it.
-MAX_RULES_VERSION = 4
+MAX_RULES_VERSION = 5
 # The oldest under which this release decides entries. It applies the stored events of older ones.
 MIN_RULES_VERSION = 4
 
