@@ -80,7 +80,7 @@ class Validator(Client):
 
     def _create_report(self, job):
         random, turn = self.world.random, job.turn
-        subject_hash = compute_subject_hash(turn, job.challenge)
+        subject_hash = compute_subject_hash(turn, job.challenge or job.undo)
         challenge_id = job.challenge and job.challenge.challenge_id
         if job.kind is JobKind.AUDIT:
             return commands.ReportAudit(turn.turn_id, subject_hash, random.randrange(FULL_SCORE))

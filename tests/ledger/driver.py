@@ -207,7 +207,7 @@ class LedgerDriver:
         head, (turn, terms) = self.state.head, find_due_undo(self.state)
         report = commands.ReportUndo(
             turn.turn_id,
-            compute_subject_hash(turn),
+            compute_subject_hash(turn, terms),
             head.version,
             head.weights_hash,
             percent=terms.max_percent,

@@ -2,6 +2,7 @@
 
 import pytest
 
+from mirelay.ledger.rules.administration import find_overdue_turns
 from mirelay.ledger.rules.eligibility import find_poll_refusal
 from mirelay.protocol import commands
 from mirelay.protocol.errors import ErrorCode
@@ -124,7 +125,9 @@ def test_voided_turn_of_an_excluded_account_issues_no_ticket(driver):
     assert (driver.state.tickets, driver.get_balance(HOLDER)) == ({}, INITIAL_BALANCE)
 
 
-def test_closing_pays_earned_rewards_and_returns_every_deposit_and_bond(driver):
+@pytest.mark.parametrize("rules_version", [4, 5])
+def test_closing_pays_earned_rewards_and_returns_every_deposit_and_bond(rules_version):
+    driver = LedgerDriver.create_funded(rules_version=rules_version)
     audited_id, challenged_id = driver.complete_turn(HOLDER), driver.complete_turn(SUCCESSOR)
     driver.report_audit(audited_id)
     driver.start_challenge(challenged_id)
@@ -136,8 +139,10 @@ def test_closing_pays_earned_rewards_and_returns_every_deposit_and_bond(driver):
 
     driver.advance_time(WINDOW_MS + driver.state.parameters.gate_timeout_ms - 1)
     assert driver.get_settlement(audited_id) == (Outcome.PAID, MAX_REWARD, DEPOSIT, 0)
+    early_commands = find_overdue_turns(driver.state, driver.state.time_ms + 1)
+    assert get_refusal_code(driver.apply(*early_commands)) is ErrorCode.STATE_CONFLICT
     assert driver.get_settlement(challenged_id) is None
-    driver.advance_time(1)
+    driver.apply(*early_commands if rules_version == 5 else (), elapsed_ms=1)
     assert driver.get_settlement(challenged_id) == (Outcome.VOIDED, 0, DEPOSIT, 0)
     for key in CONTRIBUTORS:
         driver.send(key, commands.WithdrawCredits(driver.get_balance(key), ""))

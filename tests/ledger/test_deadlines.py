@@ -3,7 +3,7 @@
 from mirelay.ledger.machine import MAX_SETTLED_TURN_COUNT
 from mirelay.ledger.rules.deadlines import has_expired_deadline
 from mirelay.protocol import commands
-from tests.ledger.driver import OPERATOR, WINDOW_MS
+from tests.ledger.driver import OPERATOR, WINDOW_MS, LedgerDriver
 
 GATE_TIMEOUT_MS = 1000
 
@@ -30,7 +30,8 @@ def test_supported_challenge_has_a_tick_for_its_own_validator(driver):
     assert list_tick_times(driver) == [GATE_TIMEOUT_MS]
 
 
-def test_closed_network_ticks_until_its_overdue_turns_are_settled(driver):
+def test_closed_network_ticks_until_its_overdue_turns_are_settled():
+    driver = LedgerDriver.create_funded(rules_version=4)  # Later, the leader voids them.
     driver.change_parameters(max_audit_backlog=1000)
     driver.send(OPERATOR, commands.FundPool(100_000))
     key = driver.add_account(balance=100_000)

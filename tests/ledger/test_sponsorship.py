@@ -1,10 +1,11 @@
 """The limits of the public voucher."""
 
+from mirelay.ledger.pages import create_network_page
 from mirelay.protocol import commands
 from mirelay.protocol.enrollment import Enrollment, Sponsorship
 from mirelay.protocol.errors import ErrorCode
 from mirelay.protocol.vouchers import VoucherToken
-from tests.ledger.driver import DEPOSIT, OPERATOR, create_key, get_refusal_code
+from tests.ledger.driver import DEPOSIT, OPERATOR, LedgerDriver, create_key, get_refusal_code
 
 HOUR_MS = 3_600_000
 
@@ -49,3 +50,19 @@ def test_deposit_pays_for_a_turn_but_for_no_withdrawal_or_bond(driver):
     for request in (commands.WithdrawCredits(1, ""), commands.OpenChallenge(turn_id, DEPOSIT)):
         assert get_refusal_code(driver.send(key, request)) is ErrorCode.INSUFFICIENT_FUNDS
     assert driver.complete_turn(key) == turn_id + 1
+
+
+def test_enrollment_that_was_read_before_a_revocation_does_not_undo_it(driver):
+    revision = create_network_page(driver.state, "").enrollment_revision + 1
+    driver.send(OPERATOR, commands.SetEnrollment(Enrollment(), revision))
+    entry = driver.send(
+        OPERATOR, commands.SetEnrollment(Enrollment("https://a.example/b.whl"), revision)
+    )
+    assert get_refusal_code(entry) is ErrorCode.STATE_CONFLICT
+
+
+def test_rules_4_refuse_an_enrollment_with_a_revision_as_their_release_does():
+    driver = LedgerDriver(rules_version=4)
+    assert create_network_page(driver.state, "").enrollment_revision is None
+    entry = driver.send(OPERATOR, commands.SetEnrollment(Enrollment(), 1))
+    assert get_refusal_code(entry) is ErrorCode.MALFORMED_REQUEST

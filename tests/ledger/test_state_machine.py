@@ -15,6 +15,7 @@ from hypothesis.stateful import (
 )
 from msgspec.structs import replace
 
+from mirelay.ledger.rules.administration import find_overdue_turns
 from mirelay.ledger.rules.undoing import find_due_undo
 from mirelay.ledger.statement import create_statement
 from mirelay.ledger.verification import verify_ledger
@@ -291,11 +292,12 @@ class LedgerMachine(RuleBasedStateMachine):
         if (driver := self.driver) is None:
             return
         if len(driver.entries) % 2:
-            # Without a validator or a leader command, only challenged rewards stay open.
+            # Without a validator, only challenged rewards stay open.
             disputed = [t for t in driver.state.open_turns if t.audit and t.open_challenge_count]
             bonds = [c.bond for t in disputed for c in driver.state.get_challenges(t.turn_id)]
             driver.send(OPERATOR, commands.CloseNetwork(""))
             driver.advance_time(WINDOW_MS + driver.state.parameters.gate_timeout_ms)
+            driver.apply(*find_overdue_turns(driver.state, driver.state.time_ms))
             books = driver.get_books()
             assert (driver.state.open_turns, driver.state.tickets) == (disputed, {})
             assert books.locked == sum(bonds) + sum(turn.deposit for turn in disputed)

@@ -115,6 +115,46 @@ def test_only_a_revert_ends_the_undo_of_an_overturn_also_in_a_closed_network(dri
     assert (driver.state.head.restored_version, driver.state.pending_undos) == (1, {})
 
 
+@pytest.mark.parametrize(("is_whole", "is_completed"), [(True, True), (True, False), (False, True)])
+def test_restore_is_ruled_out_while_an_older_turn_would_change_it(driver, is_whole, is_completed):
+    driver.undo_version(1, is_whole=is_whole)
+    if is_completed:
+        driver.report_undo()
+    driver.undo_version(3)
+    assert find_due_undo(driver.state)[1].can_restore == (not is_whole)
+
+
+@pytest.mark.parametrize("finding", [None, HARM])
+def test_verdict_of_a_cancelled_undo_does_not_answer_a_partial_one(driver, finding):
+    driver.undo_version(2)
+    report = driver.create_undo_report(finding=finding)
+    driver.send(OPERATOR, commands.CancelUndo(2))
+    driver.undo_version(2, is_whole=False)
+    assert get_refusal_code(driver.send(VALIDATORS[0], report)) is ErrorCode.STATE_CONFLICT
+
+
+def test_restore_does_not_answer_an_undo_that_can_no_longer_restore(driver):
+    driver.undo_version(3)
+    report = driver.create_undo_report(finding=HARM)
+    driver.undo_version(1)
+    assert get_refusal_code(driver.send(VALIDATORS[0], report)) is ErrorCode.STATE_CONFLICT
+
+
+def test_partial_undo_of_the_head_awaits_a_validator(driver):
+    driver.undo_version(4, is_whole=False)
+    driver.report_undo(percent=25)
+    assert (driver.state.head.version, driver.state.head.inverted_version) == (5, 4)
+
+
+def test_revert_keeps_an_overturned_turn_out_that_partial_undos_had_removed(driver):
+    driver.undo_version(2, is_whole=False)
+    driver.report_undo(percent=100)
+    driver.report_challenge(driver.start_challenge(2, evidence="trigger"), is_upheld=True)
+    assert not driver.state.pending_undos
+    driver.send(OPERATOR, commands.RevertVersion(4, ""))
+    assert find_due_undo(driver.state)[1].min_percent == 100
+
+
 def test_only_the_operator_requests_and_only_a_validator_reports(driver):
     entry = driver.send(HOLDER, commands.UndoVersion(2, ""))
     assert get_refusal_code(entry) is ErrorCode.UNAUTHORIZED

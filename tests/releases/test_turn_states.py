@@ -249,5 +249,8 @@ async def test_activation_command_changes_nothing(directory):
     async with start_stored_network(directory) as network:
         await wait_for_upgrade(network.client)
         arguments = ("network", "activate-rules", "--directory", directory / "network")
+        exit_code, _, errors, *_ = await run_mirelay_process(*arguments)
+        assert exit_code == 1 and "validator 0 has not reported" in errors
+        assert (await run_mirelay_process(*arguments, "--except", "validator-0"))[0] == 0
         exit_code, output, *_ = await run_mirelay_process(*arguments)
-    assert (exit_code, output.strip()) == (0, "Rules version 4 is already active.")
+    assert (exit_code, output.strip()) == (0, "Rules version 5 is already active.")

@@ -239,7 +239,7 @@ class ScriptedValidator(_Poller):
         target = subtract_delta(head, parent, child, 1)
         (segment,), weights = encode_turn(head, head_hash, NO_TURN_ID, target, 8)
         blob = await upload_segment(self.client, self.key, NO_TURN_ID, head_version, segment)
-        subject = turn_id, compute_subject_hash(turn), head_version, head_hash
+        subject = turn_id, compute_subject_hash(turn, job.undo), head_version, head_hash
         await self.send_request(
             commands.ReportUndo(*subject, None, 100, (blob,), weights.compute_hash())
         )

@@ -30,10 +30,10 @@ def create_weights(offset, delta_share, buffer=0):
     return Weights.from_tensors(MANIFEST, tensors)
 
 
-def undo_delta(head, min_percent, max_percent=100):
-    terms = UndoTerms(Version(9, 8, head.compute_hash()), min_percent, max_percent)
+def undo_delta(head, min_percent, max_percent=100, can_restore=True, runner=RUNNER):
+    terms = UndoTerms(Version(9, 8, head.compute_hash()), min_percent, max_percent, can_restore)
     parent, child = create_weights(1, 0), create_weights(1, 1)
-    return create_inverse(RUNNER, range(1024), terms, head, parent, child, np.random.default_rng(0))
+    return create_inverse(runner, range(1024), terms, head, parent, child, np.random.default_rng(0))
 
 
 @pytest.mark.parametrize(
@@ -57,6 +57,36 @@ def test_share_has_the_lowest_loss_within_its_limits(
 @pytest.mark.parametrize(("offset", "is_kept"), [(1.01, True), (1.1, False)])
 def test_inverse_fails_only_if_the_parent_is_clearly_better(offset, is_kept):
     assert (undo_delta(create_weights(offset, 1), 100) is not None) == is_kept
+
+
+def test_parent_is_not_restored_if_the_head_is_as_good():
+    head = create_weights(0.5, 0)  # Its loss is 0.25, the parent's 1, and the inverse's 1.25.
+    assert undo_delta(head, 100).percent == 100
+
+
+def test_parent_is_not_restored_if_an_older_turn_would_be_subtracted_from_it():
+    assert undo_delta(create_weights(1.1, 1), 100, can_restore=False) is not None
+
+
+@pytest.mark.parametrize("is_parent_finite", [False, True])
+def test_few_non_finite_losses_change_neither_the_share_nor_the_verdict(is_parent_finite):
+    def compute_losses(weights, dataset, indices):
+        losses = RUNNER.compute_losses(weights, dataset, indices)
+        if not (is_parent_finite and np.all(weights.parameters == 1)):
+            losses[indices % 128 == 0] = np.nan
+        return losses
+
+    runner = SimpleNamespace(compute_losses=compute_losses)
+    assert undo_delta(create_weights(0.5, 0.5), 0, runner=runner).percent == 50
+
+
+def test_share_without_any_finite_loss_is_not_selected():
+    head = create_weights(0.5, 1)
+
+    def compute_losses(weights, _, indices):
+        return np.full(len(indices), 1 if weights.parameters.std() > 0.9 else np.nan)
+
+    assert undo_delta(head, 0, runner=SimpleNamespace(compute_losses=compute_losses)).percent == 0
 
 
 @pytest.mark.parametrize(("head_buffer", "expected"), [(2, 1), (3, 3)])

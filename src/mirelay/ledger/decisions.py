@@ -40,7 +40,7 @@ def decide_command(state: LedgerState, command: commands.Command) -> list[Event]
         case commands.ExpireTurn():
             return turns.expire_turn(state, command)
         case commands.VoidTurn():
-            return turns.void_turn(state, command)
+            return administration.void_turn(state, command)
         case commands.UpgradeRules():
             return administration.upgrade_rules(state, command)
         case commands.RecordColdStart():
@@ -150,7 +150,7 @@ def _decide_operator_request(
         case commands.SetMirrors():
             return [events.MirrorsChanged(request.urls)]
         case commands.SetEnrollment():
-            return [events.EnrollmentChanged(request.enrollment)]
+            return administration.set_enrollment(state, request)
         case commands.ArchiveVersions():
             return archives.archive_versions(state, request)
         case commands.ReplaceMember():

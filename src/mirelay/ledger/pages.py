@@ -35,6 +35,7 @@ def create_network_page(state: LedgerState, ca_pem: str) -> pages.NetworkPage:
         invite=encode_invite(invite),
         link=encode_link(invite),
         enrollment=state.enrollment,
+        enrollment_revision=state.enrollment_revision if state.rules_version >= 5 else None,
         sponsored_deposit_count=count_remaining_deposits(state),
         pay=_summarize_pay(state),
         revert_count=len(state.reverts),

@@ -61,6 +61,7 @@ class LedgerState(Struct, kw_only=True):
     account_turn_ids: Table[str, tuple[int, ...]] = field(default_factory=Table)
     redeemed_serials: Table[str, None] = field(default_factory=Table)
     enrollment: Enrollment = field(default_factory=Enrollment)
+    enrollment_revision: int = 0
     sponsored_account_ids: Table[str, None] = field(default_factory=Table)  # By a public voucher.
     sponsored_times_ms: AppendOnlyList[int] = field(default_factory=AppendOnlyList)
     sponsored_counts: Table[str, int] = field(default_factory=Table)  # By the voucher's serial.
@@ -330,6 +331,7 @@ class LedgerState(Struct, kw_only=True):
                 self.secret_data_hashes.append(event.secret_data_hash)
             case events.EnrollmentChanged():
                 self.enrollment = event.enrollment
+                self.enrollment_revision += 1
             case events.MirrorsChanged():
                 self.mirror_urls = event.urls
             case events.VersionsArchived():

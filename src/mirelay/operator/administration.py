@@ -344,8 +344,12 @@ class Operator:
         token = VoucherToken.create(self.key, self.invite.network_id, voucher)
         return Sponsorship(token.voucher, token.redemption_seed or "", max_count, max_hourly_count)
 
-    async def set_enrollment(self, enrollment: Enrollment) -> Receipt:
-        return await self._submit_request(SetEnrollment(enrollment))
+    async def set_enrollment(
+        self, enrollment: Enrollment, previous_revision: int | None = None
+    ) -> Receipt:
+        """With `previous_revision`, the ledger refuses to overwrite any other one."""
+        revision = msgspec.UNSET if previous_revision is None else previous_revision + 1
+        return await self._submit_request(SetEnrollment(enrollment, revision))
 
     async def set_mirrors(self, urls: tuple[str, ...]) -> Receipt:
         return await self._submit_request(SetMirrors(urls))

@@ -279,6 +279,8 @@ class SetEnrollment(_Request, frozen=True, tag="set_enrollment"):
     """Another voucher revokes the previous one, and starts a new count."""
 
     enrollment: Enrollment
+    # From rules 5 on: the current one plus 1, so that concurrent changes cannot undo each other.
+    revision: Positive | msgspec.UnsetType = msgspec.UNSET
 
 
 class ArchiveVersions(_Request, frozen=True, tag="archive_versions"):
@@ -348,7 +350,7 @@ class ExpireTurn(Message, frozen=True, tag="expire_turn"):
 
 
 class VoidTurn(Message, frozen=True, tag="void_turn"):
-    """A submission cannot get a verdict."""
+    """A submission, or an unaudited turn of a closed network, cannot get a verdict."""
 
     turn_id: Natural
     reasons: Reasons

@@ -43,6 +43,7 @@ class NetworkPage(Message, frozen=True):
     link: str = ""
     enrollment: Enrollment = Enrollment()
     sponsored_deposit_count: int = 0  # That remain.
+    enrollment_revision: int | None = None  # None before rules 5.
 
 
 class TurnPage(Message, frozen=True):

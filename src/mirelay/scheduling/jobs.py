@@ -9,12 +9,14 @@ from collections import Counter
 from collections.abc import Collection
 from dataclasses import dataclass, field
 
+from mirelay.ledger.rules.administration import find_overdue_turns
 from mirelay.ledger.rules.confirmations import can_confirm
 from mirelay.ledger.rules.evaluations import find_unevaluated_turn
 from mirelay.ledger.rules.steering import find_unsteered_turn
 from mirelay.ledger.rules.undoing import find_due_undo
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.api import MAX_WAIT_MS, Job, JobKind
+from mirelay.protocol.commands import VoidTurn
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.records import Challenge, Turn, UnconfirmedFinding
 from mirelay.scheduling.gate_durations import GateDurations
@@ -26,6 +28,7 @@ _VALIDATOR_TIMEOUT_MS = 2 * MAX_WAIT_MS
 _AUDIT_BLOCK_SIZE = 8  # The versions that one secret gradient serves.
 _SEARCHED_VERSION_COUNT = 64
 _MAX_CLAIM_COUNT = 3
+_MAX_VOIDED_TURN_COUNT = 16  # In one entry.
 # In turn durations. The reference turns of a challenge take up to 8 at the calibrated speed.
 _TRAINING_TIMEOUT_TURN_COUNT = 32
 _ALL_KINDS = tuple(JobKind)
@@ -49,7 +52,7 @@ class JobTable:
         self._state = state
         self._job_states: dict[str, _JobState] = {}
         self._last_poll_ms: dict[int, int] = {}
-        self._start_ms = state.time_ms
+        self._start_ms = self._last_contact_ms = state.time_ms
         self._gate_durations = GateDurations()
 
     def list_online_validators(self, time_ms: int) -> set[int]:
@@ -58,6 +61,18 @@ class JobTable:
             for index, last_poll_ms in self._last_poll_ms.items()
             if time_ms - last_poll_ms < _VALIDATOR_TIMEOUT_MS
         }
+
+    def record_contact(self, time_ms: int) -> None:
+        """A validator runs, although it may replay the chain or wait for a dataset."""
+        self._last_contact_ms = time_ms
+
+    def find_unattended_turns(self, time_ms: int) -> list[VoidTurn]:
+        """Return the overdue turns of a closed network, once all validators have stopped."""
+        state = self._state
+        timeout_ms = max(state.parameters.gate_timeout_ms, _VALIDATOR_TIMEOUT_MS)
+        if state.rules_version < 5 or time_ms - self._last_contact_ms < timeout_ms:
+            return []
+        return find_overdue_turns(state, time_ms)[:_MAX_VOIDED_TURN_COUNT]
 
     def list_failing_job_ids(self, validator_index: int) -> list[str]:
         """Return the open jobs that the validator took repeatedly without a verdict."""
@@ -85,7 +100,7 @@ class JobTable:
         kinds: Collection[JobKind] = _ALL_KINDS,
     ) -> Job | None:
         """Renew the claim on `job_id` and return that job. Release other claims of `kinds`."""
-        self._last_poll_ms[validator_index] = time_ms
+        self._last_poll_ms[validator_index] = self._last_contact_ms = time_ms
         self._update_job_states(time_ms)
         for job_state in self._job_states.values():
             is_dropped = job_state.job.kind in kinds and job_state.job.job_id != job_id

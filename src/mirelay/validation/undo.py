@@ -1,13 +1,14 @@
 """Subtracts one turn's delta from a later head, and checks the result (journal/undo.md)."""
 
-import math
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
 
 from mirelay.protocol.api import NO_TURN_ID, UndoTerms
-from mirelay.tasks.task import Dataset
-from mirelay.tasks.training.runner import ModelRunner
+from mirelay.tasks.task import Dataset, Indices
+from mirelay.tasks.training.runner import Losses, ModelRunner
+from mirelay.validation.secret_sample import compute_z_score
 from mirelay.weights.model_weights import Weights
 from mirelay.weights.segment import encode_turn
 
@@ -35,34 +36,51 @@ def create_inverse(
     child: Weights,
     generator: np.random.Generator,
 ) -> CheckedInverse | None:
-    """Return `head` without a share of `child - parent`, or None if `parent` is clearly better."""
+    """Return `head` without a share of `child - parent`, or None to restore `parent` instead.
+
+    A restore discards all later turns for good, so `parent` must be clearly better than both the
+    result and `head`.
+    """
     indices = generator.permutation(len(secret_data))
-
-    def compute_loss(percent: int) -> float:
-        weights = subtract_delta(head, parent, child, percent / 100)
-        loss = runner.compute_losses(weights, secret_data, indices[-_SEARCH_EXAMPLE_COUNT:]).mean()
-        return float(loss) if np.isfinite(loss) else math.inf
-
     percent = terms.max_percent
     if terms.min_percent < percent:
         percents = np.linspace(percent, terms.min_percent, _SHARE_COUNT, dtype=int).tolist()
-        percent = min(percents, key=compute_loss)
+        candidates = (subtract_delta(head, parent, child, item / 100) for item in percents)
+        losses = _compare_losses(runner, secret_data, indices[-_SEARCH_EXAMPLE_COUNT:], candidates)
+        percent = percents[losses.sum(axis=1).argmin()]
     target = subtract_delta(head, parent, child, percent / 100)
     segments, weights = encode_turn(
         head, terms.head.weights_hash, NO_TURN_ID, target, _BITS_PER_PARAMETER
     )
-    losses, parent_losses = (
-        runner.compute_losses(item, secret_data, indices[:_CHECK_EXAMPLE_COUNT])
-        for item in (weights, parent)
+    if terms.can_restore:
+        parent_losses, *other_losses = _compare_losses(
+            runner, secret_data, indices[:_CHECK_EXAMPLE_COUNT], (parent, weights, head)
+        )
+        if all(_is_clearly_lower(parent_losses, losses) for losses in other_losses):
+            return None
+    return CheckedInverse(percent, segments, weights)
+
+
+def _compare_losses(
+    runner: ModelRunner, secret_data: Dataset, indices: Indices, candidates: Iterable[Weights]
+) -> Losses:
+    """Return one row for each candidate, without the examples on which no loss is finite.
+
+    Any other non-finite loss counts as twice the largest one, so that a few decide no restore.
+    """
+    losses = np.stack([runner.compute_losses(item, secret_data, indices) for item in candidates])
+    losses = losses[:, np.isfinite(losses).any(axis=0)]
+    is_finite = np.isfinite(losses)
+    return np.where(is_finite, losses, 2 * np.abs(losses).max(where=is_finite, initial=0))
+
+
+def _is_clearly_lower(losses: Losses, other_losses: Losses) -> bool:
+    if len(increases := other_losses - losses) < 2:
+        return False
+    return bool(
+        compute_z_score(increases) > _MIN_STANDARD_ERROR_COUNT
+        and increases.mean() > _MIN_LOSS_SHARE * np.abs(losses).mean()
     )
-    if not np.isfinite(losses).all():
-        return None
-    increases = losses - parent_losses
-    limit = max(
-        _MIN_STANDARD_ERROR_COUNT * increases.std() / math.sqrt(len(increases)),
-        _MIN_LOSS_SHARE * np.abs(parent_losses).mean(),
-    )
-    return None if increases.mean() > limit else CheckedInverse(percent, segments, weights)
 
 
 def subtract_delta(head: Weights, parent: Weights, child: Weights, share: float) -> Weights:

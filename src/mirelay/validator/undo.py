@@ -38,7 +38,7 @@ async def undo_turn(
         child,
         worker.create_generator("undo", turn.turn_id),
     )
-    subject_hash = compute_subject_hash(turn)
+    subject_hash = compute_subject_hash(turn, terms)
     report = ReportUndo(turn.turn_id, subject_hash, head.version, head.weights_hash)
     if inverse is None:
         return replace(report, finding=Reason("inverse_failed"))

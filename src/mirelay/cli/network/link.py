@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from mirelay.cli.network.options import POSITIVE_INTEGER, Output, create_operator_command
 from mirelay.operator.administration import Operator
 from mirelay.protocol.enrollment import INSTALL_SOURCE_PATTERN, CreditValue
+from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.types import MAX_INTEGER, MICROS_PER_UNIT
 
 
@@ -51,18 +52,24 @@ async def publish_link(
     """Print the link for `mirelay join`. It and all options are public, also on the dashboard."""
     if max_hourly_count and not max_count:
         raise click.UsageError("--per-hour requires a positive --sponsor.")
-    async with operator.connect() as client:
-        page, deposit = await client.get_network_page(), (await client.get_parameters()).deposit
-    enrollment = replace(
-        page.enrollment,
-        install_source=install_source or page.enrollment.install_source,
-        credit_value=credit_value or page.enrollment.credit_value,
-    )
-    if max_count is not None:
-        sponsorship = operator.create_sponsorship(deposit, max_count, max_hourly_count or 60)
-        enrollment = replace(enrollment, sponsorship=sponsorship if max_count else None)
-    if max_count is not None or enrollment != page.enrollment:
-        await operator.set_enrollment(enrollment)
+    while True:  # Repeated if a concurrent command has changed the enrollment.
+        async with operator.connect() as client:
+            page, deposit = await client.get_network_page(), (await client.get_parameters()).deposit
+        enrollment = replace(
+            page.enrollment,
+            install_source=install_source or page.enrollment.install_source,
+            credit_value=credit_value or page.enrollment.credit_value,
+        )
+        if max_count is not None:
+            sponsorship = operator.create_sponsorship(deposit, max_count, max_hourly_count or 60)
+            enrollment = replace(enrollment, sponsorship=sponsorship if max_count else None)
+        try:
+            if max_count is not None or enrollment != page.enrollment:
+                await operator.set_enrollment(enrollment, page.enrollment_revision)
+            break
+        except RequestError as error:
+            if error.code is not ErrorCode.STATE_CONFLICT:
+                raise
     count = page.sponsored_deposit_count if max_count is None else max_count
     click.echo(f"Sponsored deposits that remain: {count:,}.", err=True)
     return {"link": page.link, "sponsored_deposit_count": count}, [page.link]

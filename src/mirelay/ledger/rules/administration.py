@@ -1,5 +1,6 @@
 """The operator's control of a running network: its parameters, members, secret and closure."""
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from mirelay.ledger.rules.eligibility import require_open_network
@@ -120,27 +121,52 @@ def close_network(state: LedgerState, request: commands.CloseNetwork) -> list[Ev
     return [*result, events.NetworkClosed(request.explanation)]
 
 
-def void_overdue_turns(state: LedgerState, time_ms: int) -> list[Event]:
-    """Return the last deposits and bonds of a closed network whose validators have stopped.
+def find_overdue_turns(state: LedgerState, time_ms: int) -> list[commands.VoidTurn]:
+    """Return the commands that release the deposits and bonds that wait for a stopped validator.
 
-    Call it after the turns that are due have been paid. An audited turn waits for its challenges:
-    only a validator can tell whether its reward is earned.
+    An audited turn waits for its challenges: only a validator can tell whether its reward is
+    earned.
     """
-    result: list[Event] = []
     if state.closure is None:
-        return result
-    for turn in state.unaudited_turns:
-        timeout_ms = state.get_terms(turn).gate_timeout_ms
-        if time_ms >= max(turn.window_end_ms or 0, state.closure.time_ms) + timeout_ms:
-            reason = Reason("verdict_overdue", {"timeout_ms": timeout_ms})
-            for challenge in state.get_challenges(turn.turn_id):
-                result += close_challenge(challenge, None, (reason,))
-            result += _void_turn(state, turn, reason)
-    return result
+        return []
+    return [
+        commands.VoidTurn(turn.turn_id, (Reason("verdict_overdue", {"timeout_ms": timeout_ms}),))
+        for turn in state.unaudited_turns
+        for timeout_ms in [state.get_terms(turn).gate_timeout_ms]
+        if time_ms >= max(turn.window_end_ms or 0, state.closure.time_ms) + timeout_ms
+    ]
+
+
+def void_overdue_turns(state: LedgerState, time_ms: int) -> list[Event]:
+    """From rules 5 on, the leader decides, because only it knows whether a validator runs."""
+    overdue = find_overdue_turns(state, time_ms) if state.rules_version < 5 else []
+    return [event for command in overdue for event in _void_overdue_turn(state, command)]
+
+
+def void_turn(state: LedgerState, command: commands.VoidTurn) -> list[Event]:
+    if state.rules_version >= 5 and command in find_overdue_turns(state, state.time_ms):
+        return _void_overdue_turn(state, command)
+    turn = state.get_open_turn(command.turn_id, TurnState.SUBMITTED)
+    return close_turn(state, turn, Outcome.VOIDED, "network_fault", command.reasons)
+
+
+def _void_overdue_turn(state: LedgerState, command: commands.VoidTurn) -> list[Event]:
+    result: list[Event] = []
+    for challenge in state.get_challenges(command.turn_id):
+        result += close_challenge(challenge, None, command.reasons)
+    return result + _void_turn(state, state.turns[command.turn_id], *command.reasons)
 
 
 def _void_turn(state: LedgerState, turn: Turn, reason: Reason) -> list[Event]:
     return close_turn(state, turn, Outcome.VOIDED, NETWORK_CLOSED_REASON_CODE, (reason,))
+
+
+def set_enrollment(state: LedgerState, request: commands.SetEnrollment) -> list[Event]:
+    if request.revision is not UNSET:
+        if state.rules_version < 5:
+            raise RequestError(ErrorCode.MALFORMED_REQUEST, "revision requires rules_version=5.")
+        _require_next_revision("enrollment", state.enrollment_revision, request.revision)
+    return [events.EnrollmentChanged(request.enrollment)]
 
 
 def rotate_secret(state: LedgerState, secret_data_hash: str) -> list[Event]:

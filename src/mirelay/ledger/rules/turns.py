@@ -1,13 +1,12 @@
-"""A turn in training, until it is submitted, withdrawn, expired or voided."""
+"""A turn in training, until it is submitted, withdrawn or expired."""
 
 from mirelay.ledger.rules.abandonment import abandon_turn
-from mirelay.ledger.rules.settlement import close_turn
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol import commands, events
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.events import Event
 from mirelay.protocol.reasons import Reason
-from mirelay.protocol.records import Outcome, Turn, TurnState
+from mirelay.protocol.records import Turn, TurnState
 
 
 def get_own_training_turn(state: LedgerState, account_id: str, turn_id: int) -> Turn:
@@ -69,8 +68,3 @@ def withdraw_turn(
 def expire_turn(state: LedgerState, command: commands.ExpireTurn) -> list[Event]:
     turn = state.get_open_turn(command.turn_id, TurnState.TRAINING)
     return abandon_turn(state, turn, "lease_expired", command.reasons)
-
-
-def void_turn(state: LedgerState, command: commands.VoidTurn) -> list[Event]:
-    turn = state.get_open_turn(command.turn_id, TurnState.SUBMITTED)
-    return close_turn(state, turn, Outcome.VOIDED, "network_fault", command.reasons)

@@ -24,7 +24,11 @@ def request_undo(state: LedgerState, undo: Undo) -> list[Event]:
     """A restore is exact and immediate, so it is preferred while it discards no other work."""
     if state.head.source_version == undo.version and not state.pending_turns:
         return _restore_version(state, undo.version - 1, (undo.reason,))
-    return [events.UndoRequested(_merge_undos(state.pending_undos.get(undo.version), undo))]
+    return [_queue_undo(state, undo)]
+
+
+def _queue_undo(state: LedgerState, undo: Undo) -> Event:
+    return events.UndoRequested(_merge_undos(state.pending_undos.get(undo.version), undo))
 
 
 def undo_version(state: LedgerState, request: commands.UndoVersion) -> list[Event]:
@@ -34,8 +38,10 @@ def undo_version(state: LedgerState, request: commands.UndoVersion) -> list[Even
             ErrorCode.STATE_CONFLICT,
             f"Version {request.version} is not a turn that head {state.head.version} contains.",
         )
-    reason = quote_text(request.explanation)
-    return request_undo(state, Undo(request.version, request.is_whole, reason))
+    undo = Undo(request.version, request.is_whole, quote_text(request.explanation))
+    if state.rules_version >= 5 and not undo.is_whole:  # Only a validator can select the share.
+        return [_queue_undo(state, undo)]
+    return request_undo(state, undo)
 
 
 def cancel_undo(state: LedgerState, request: commands.CancelUndo) -> list[Event]:
@@ -65,8 +71,11 @@ def find_due_undo(state: LedgerState) -> tuple[Turn, UndoTerms] | None:
     if (undo := state.next_undo) is None or state.submitted_turn is not None:
         return None
     percent = compute_remaining_percent(state, undo.version)
+    # A partial undo can keep the parent's weights, but a whole one changes them after the restore.
+    later_undos = [*state.pending_undos.values(), *_list_lost_undos(state, undo.version - 1)]
+    can_restore = not any(item.is_whole and item.version < undo.version for item in later_undos)
     return _get_version_turn(state, undo.version), UndoTerms(
-        state.head, undo.is_whole * percent, percent
+        state.head, undo.is_whole * percent, percent, can_restore, state.rules_version
     )
 
 
@@ -81,7 +90,7 @@ def report_undo(
             f"Turn {report.turn_id} awaits no undo on version {report.parent_version}.",
         )
     turn, terms = due
-    require_subject(report.subject_hash, turn)
+    require_subject(report.subject_hash, turn, terms)
     undo = state.pending_undos[turn.parent_version + 1]
     if report.finding is not None:
         return _restore_version(state, turn.parent_version, (undo.reason, report.finding))
@@ -138,7 +147,15 @@ def _list_lost_undos(state: LedgerState, version: int) -> list[Undo]:
         if undo.version <= version and not is_retracted:
             earlier = undos.get(undo.version) or state.pending_undos.get(undo.version)
             undos[undo.version] = _merge_undos(earlier, undo)
-    return list(undos.values())
+    # An overturn requests no undo if inverses have already subtracted all of the turn.
+    return [
+        replace(undo, is_whole=True)
+        if state.rules_version >= 5
+        and _is_overturned(state, undo.version)
+        and not compute_remaining_percent(state, undo.version)
+        else undo
+        for undo in undos.values()
+    ]
 
 
 def _merge_undos(earlier: Undo | None, undo: Undo) -> Undo:

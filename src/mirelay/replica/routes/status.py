@@ -67,7 +67,8 @@ class StatusApi:
     async def post_problem(self, request: web.Request) -> web.Response:
         index = get_caller_identity(request).index
         problem = decode_json(await read_body(request, api.MAX_REQUEST_BYTES), _PROBLEM_DECODER)
-        self._core.get_proposer()
+        scheduler = self._core.get_proposer().scheduler
+        scheduler.jobs.record_contact(scheduler.clock.time_ms)
         # A rotation outdates the last report of a validator that has exited. Others repeat theirs.
         secret_data_hash = self._core.get_ledger().state.secret_data_hash
         self._validator_problems[index] = {secret_data_hash: problem.message}
