@@ -1,4 +1,4 @@
-"""`contribute` stops after 3 consecutive losses or 12 failures, in the order of the turns."""
+"""`contribute` stops after 3 consecutive forfeits or 12 failures, in the order of the turns."""
 
 import pytest
 from click import ClickException
@@ -36,9 +36,10 @@ def format_receipts(*kinds):
     [
         ("1:rejected 2:rejected 3:paid 4:rejected 5:voided 6:rejected 7:rejected", 3),
         ("1:accepted 2:rejected 3:rejected 1:paid 4:rejected", 3),
-        ("1:refused 2:deferred 2:refused 3:deferred", 3),
+        ("1:deferred " + format_receipts(*["refused"] * 11, "deferred"), 12),
         ("1:rejected 2:accepted 3:rejected 4:accepted 5:rejected 6:rejected 7:rejected", 3),
-        (format_receipts(*["inconclusive", "withdrawn", "refused"] * 3), 3),
+        (format_receipts(*["inconclusive", "withdrawn", "refused"] * 4), 12),
+        (format_receipts(*["refused", "withdrawn", "rejected"] * 3), 3),
         (format_receipts(*["inconclusive"] * 11, "accepted", *["inconclusive"] * 12), 12),
         (format_receipts(*["voided", "withdrawn"] * 12), 12),
     ],

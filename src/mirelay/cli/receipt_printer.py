@@ -10,8 +10,9 @@ from mirelay.cli.contributor_text import format_turn
 from mirelay.protocol.records import Outcome, Turn
 
 # Unsuitable data or hardware fails every turn, so an unattended run stops.
-MAX_CONSECUTIVE_LOSS_COUNT = 3
-MAX_CONSECUTIVE_REFUSAL_COUNT = 12  # It includes dropouts and inconclusive refusals.
+MAX_CONSECUTIVE_LOSS_COUNT = 3  # Of deposits.
+# It includes dropouts. The gate has its widest limits after 11 refusals on one parent.
+MAX_CONSECUTIVE_REFUSAL_COUNT = 12
 
 
 class ReceiptPrinter:
@@ -31,10 +32,7 @@ class ReceiptPrinter:
             else format_turn(turn, turn.accepted_ms)
         )
         self.has_accepted_turn |= turn.version is not None
-        is_refused = turn.refusal is not None
-        if (is_refused and not turn.is_inconclusive) or (
-            turn.settlement and turn.settlement.forfeited
-        ):
+        if turn.settlement and turn.settlement.forfeited:
             self._losses[turn.turn_id] = True
         elif turn.version is not None:
             self._losses[turn.turn_id] = False

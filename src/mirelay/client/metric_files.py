@@ -6,6 +6,7 @@ from pathlib import Path
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.transfers import download_blob
 from mirelay.protocol.steering import Steering
+from mirelay.storage.blobs import has_file_hash
 from mirelay.storage.files import create_directory
 
 _MAX_FILE_COUNT = 4
@@ -19,11 +20,15 @@ class MetricFiles:
         self._verified_paths: list[Path] = []  # The most recently used one is last.
 
     async def fetch_metric(self, steering: Steering) -> Path | None:
-        """Return the verified file of `steering.metric`. A repeated call does no I/O."""
+        """Return the file of `steering.metric`, which is downloaded again if it is damaged.
+
+        Read it with `read_verified_blob`, because a wrong metric can forfeit a deposit.
+        """
         if (blob := steering.metric) is None:
             return None
         path = self._directory / blob.hash
-        if path not in self._verified_paths:
+        is_known = path in self._verified_paths
+        if not (is_known and await asyncio.to_thread(has_file_hash, path, blob.hash)):
             async with self._lock:
                 await asyncio.to_thread(self._prepare_directory, path)
                 await download_blob(self._client, blob, path, is_mirrored=True)

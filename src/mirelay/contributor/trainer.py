@@ -8,6 +8,7 @@ from pathlib import Path
 
 import numpy as np
 
+from mirelay.client.transfers import read_verified_blob
 from mirelay.contributor.copies import find_used_copies
 from mirelay.contributor.data_stamps import (
     StampedDataset,
@@ -203,9 +204,10 @@ class Trainer:
         self.recipe, self.limits = load_turn_settings(
             self.runner.task, terms.recipe, terms.steering
         )
+        blob, path = terms.steering.metric, terms.metric_path
         self.metric = (
-            decode_metric(terms.metric_path.read_bytes(), self.runner.manifest)
-            if terms.metric_path
+            decode_metric(read_verified_blob(blob.hash, path), self.runner.manifest)
+            if blob and path
             else create_euclidean_metric(self.runner.manifest)
         )
         if self.recipe.epsilon is not None:  # The seeded order depends on every example.
@@ -273,6 +275,7 @@ class Trainer:
         while True:
             delta = measure_delta(self.metric, parent, self._child)
             if (finding := check_public_limits(limits, parent, self._child, delta)) is None:
+                self._verify_parent()
                 self.has_doubtful_labels = has_low_confidence(limits, parent, delta)
                 if self.has_doubtful_labels:
                     _logger.warning(WRONG_LABELS_WARNING)
@@ -287,6 +290,14 @@ class Trainer:
             del delta  # The encoder needs its memory.
             result = self.encode_result(result.turn_id, shrunk, self._byte_share)
             del shrunk
+
+    def _verify_parent(self) -> None:
+        """A child of damaged weights, as from a spill file, would forfeit with `hash_mismatch`."""
+        if (actual_hash := self.base.weights.compute_hash()) != self.base.weights_hash:
+            raise SelfCheckError(
+                f"The local copy of version {self.base.version} is damaged: it has hash "
+                f"{actual_hash}, expected {self.base.weights_hash}."
+            )
 
     def discard_turn(self) -> None:
         if self.has_session:

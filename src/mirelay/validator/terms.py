@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from mirelay.client.metric_files import MetricFiles
 from mirelay.client.network_client import NetworkClient
+from mirelay.client.transfers import read_verified_blob
 from mirelay.protocol.api import Job, NetworkStatus
 from mirelay.protocol.network import RecipeRecord
 from mirelay.protocol.records import Turn
@@ -50,7 +51,13 @@ class TermsReader:
             del self._metrics[next(iter(self._metrics))]
         return Terms(record, steering, metric)
 
+    def discard_metrics(self) -> None:
+        """Make the next `fetch_terms` decode its metric from verified bytes."""
+        self._metrics.clear()
+
     async def _load_metric(self, steering: Steering) -> Metric:
-        if (path := await self._files.fetch_metric(steering)) is None:
+        blob, path = steering.metric, await self._files.fetch_metric(steering)
+        if blob is None or path is None:
             return create_euclidean_metric(self._manifest)
-        return await asyncio.to_thread(lambda: decode_metric(path.read_bytes(), self._manifest))
+        content = await asyncio.to_thread(read_verified_blob, blob.hash, path)
+        return await asyncio.to_thread(decode_metric, content, self._manifest)

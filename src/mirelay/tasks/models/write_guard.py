@@ -18,12 +18,13 @@ class ParameterWriteGuard(TorchDispatchMode):
     that first moves the parameter to a copy of its storage.
     """
 
-    def __init__(self, model: nn.Module) -> None:
+    def __init__(self, model: nn.Module, *, allows_trainable_writes: bool = False) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
         self._names_by_address = {
             parameter.untyped_storage().data_ptr(): name
             for name, parameter in model.named_parameters()
             if parameter.numel() and _has_storage(parameter)
+            if not (allows_trainable_writes and parameter.requires_grad)
         }
         self._shared_parameters = {
             address: model.get_parameter(name) for address, name in self._names_by_address.items()
@@ -64,8 +65,8 @@ class ParameterWriteGuard(TorchDispatchMode):
         if name := self._names_by_address.get(tensor.untyped_storage().data_ptr()):
             raise TaskError(
                 f"the model would have changed its parameter {name!r} with {operator} during "
-                "evaluation, as nn.Embedding does with max_norm; write to parameters only while "
-                "model.training is true"
+                "evaluation, as nn.Embedding does with max_norm; write only to trainable "
+                "parameters, and only while model.training is true"
             )
 
 

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import nullcontext
+from contextlib import AbstractContextManager, nullcontext
 from typing import TypeVar
 
 import numpy as np
@@ -20,6 +20,7 @@ from mirelay.tasks.models.model_state import (
 )
 from mirelay.tasks.models.random_state import GlobalRandomState
 from mirelay.tasks.models.write_guard import ParameterWriteGuard
+from mirelay.tasks.pretrained.task import PretrainedTask
 from mirelay.tasks.task import (
     Batch,
     Dataset,
@@ -61,6 +62,10 @@ class ModelRunner:
             # Other backends disable nn.TransformerEncoder's fast path, which zeroes the padding.
             self._needs_reference_evaluation = any(
                 getattr(module, "use_nested_tensor", False) for module in model.modules()
+            )
+            # The libraries of pretrained models override `train` without writing, and are large.
+            self._copies_weights = self._allows_writes or (
+                not isinstance(task, PretrainedTask) and _overrides_mode_switch(model)
             )
 
     def create_initial_weights(self, seed: int) -> Weights:
@@ -130,17 +135,25 @@ class ModelRunner:
         check_manifest(weights, self.manifest)
         backend = REFERENCE_BACKEND if self._needs_reference_evaluation else self.evaluation_backend
         results = []
-        if self._allows_writes:
+        if self._copies_weights:
             weights = weights.copy()
         with self._models.acquire_model(backend) as model, bind_weights(model, weights):
-            model.train()  # It clears what a model, such as LeViT, has cached from other weights.
-            model.eval()
-            guard = nullcontext() if self._allows_writes else ParameterWriteGuard(model)
+            with self._create_guard(model, allows_trainable_writes=self._copies_weights):
+                model.train()  # A model such as LeViT then clears its cache of other weights.
+                model.eval()
+            guard = self._create_guard(model, allows_trainable_writes=False)
             for batch in batches:
                 with torch.no_grad(), guard, backend.use_kernels(), backend.use_precision():
                     result = function(model, move_tensors(batch, backend.device))
                 results.append(move_tensors(result, "cpu"))
         return results
+
+    def _create_guard(
+        self, model: torch.nn.Module, *, allows_trainable_writes: bool
+    ) -> AbstractContextManager[object]:
+        if self._allows_writes:
+            return nullcontext()
+        return ParameterWriteGuard(model, allows_trainable_writes=allows_trainable_writes)
 
     def create_training_loss(self, dataset: Dataset, indices: Indices) -> LossFunction:
         if isinstance(self.task, TrainingLossTask):
@@ -190,3 +203,11 @@ class ModelRunner:
     def _create_task_optimizer(self, model: torch.nn.Module) -> torch.optim.Optimizer:
         parameters = [parameter for parameter in model.parameters() if parameter.requires_grad]
         return self.task.recipe.create_optimizer(parameters)
+
+
+def _overrides_mode_switch(model: torch.nn.Module) -> bool:
+    return any(
+        getattr(type(module), name) is not getattr(torch.nn.Module, name)
+        for module in model.modules()
+        for name in ("train", "eval")
+    )

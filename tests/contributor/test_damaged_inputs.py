@@ -1,0 +1,64 @@
+"""The self-check uses only a verified metric and a verified parent (F1707)."""
+
+import numpy as np
+import pytest
+
+from mirelay.client.errors import InvalidResponseError
+from mirelay.client.metric_files import MetricFiles
+from mirelay.contributor.head_tracker import HeldVersion
+from mirelay.contributor.submission import SelfCheckError
+from mirelay.contributor.trainer import Trainer
+from mirelay.contributor.work import fetch_terms
+from mirelay.validator.terms import TermsReader
+
+
+@pytest.fixture
+async def trainer(network):
+    task = (await network.client.get_genesis()).task
+    trainer = Trainer(task, None, network.create_options().data_path)
+    trainer.select_examples(np.empty(0, np.uint64))
+    return trainer
+
+
+def flip_last_bit(path):
+    content = path.read_bytes()
+    path.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
+    return content
+
+
+async def test_damaged_metric_file_is_downloaded_again(network, tmp_path):
+    files = MetricFiles(network.client, tmp_path / "metric-files")
+    steering = await network.client.get_steering()
+    expected = flip_last_bit(await files.fetch_metric(steering))
+    assert (await files.fetch_metric(steering)).read_bytes() == expected
+
+
+async def test_session_refuses_a_metric_that_was_damaged_after_its_download(
+    network, trainer, tmp_path
+):
+    files = MetricFiles(network.client, tmp_path / "metric-files")
+    terms = await fetch_terms(network.client, None, files)
+    flip_last_bit(terms.metric_path)
+    with pytest.raises(InvalidResponseError, match=terms.steering.metric.hash):
+        trainer.warm_up(terms)
+
+
+async def test_validator_reloads_an_evicted_metric_from_verified_bytes(network, trainer, tmp_path):
+    reader = TermsReader(network.client, tmp_path / "metric-files", trainer.runner.manifest)
+    await reader.fetch_terms()
+    (path,) = (tmp_path / "metric-files").iterdir()
+    expected = flip_last_bit(path)
+    reader.discard_metrics()
+    await reader.fetch_terms()
+    assert path.read_bytes() == expected
+
+
+async def test_self_check_refuses_a_child_of_damaged_weights(network, trainer):
+    weights = trainer.runner.create_initial_weights(0)
+    head = HeldVersion(0, weights.compute_hash(), weights)
+    trainer.start_session(head, await fetch_terms(network.client))
+    trainer.run_step()
+    trainer.check_result(trainer.encode_result(1, trainer.get_trained_weights(), 1.0))
+    weights.parameters.view(np.uint32)[0] ^= 1
+    with pytest.raises(SelfCheckError, match="version 0 is damaged"):
+        trainer.check_result(trainer.encode_result(1, trainer.get_trained_weights(), 1.0))
