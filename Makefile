@@ -40,7 +40,8 @@ test-benchmarks: $(INSTALLED)
 test-timm:
 	$(PYTHON) -m venv .venv-timm
 	.venv-timm/bin/pip install --quiet --editable '.[dev,timm]'
-	.venv-timm/bin/pytest tests/tasks/test_backbones.py tests/tasks/test_distilled_backbones.py
+	.venv-timm/bin/pytest tests/tasks/test_backbones.py tests/tasks/test_distilled_backbones.py \
+		tests/tasks/test_derived_tensors.py
 
 # Installs the lowest versions that pyproject.toml allows. The first checks precede the test tools,
 # whose own dependencies would hide a missing one.

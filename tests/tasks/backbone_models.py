@@ -30,6 +30,11 @@ def _save_timm_model(timm, directory, architecture, class_count):
     name, arguments = {
         "vit": ("test_vit", {"img_size": NATIVE_IMAGE_SIZE, "patch_size": 4, "depth": 2}),
         "resnet": ("test_resnet", {}),
+        "swin": (
+            "swin_tiny_patch4_window7_224",
+            {"img_size": NATIVE_IMAGE_SIZE, "embed_dim": 8, "window_size": 2}
+            | {"depths": [2, 2], "num_heads": [1, 2]},
+        ),
         "eva": (
             "eva02_tiny_patch14_224",
             {"img_size": NATIVE_IMAGE_SIZE, "patch_size": 4, "depth": 1, "embed_dim": 48},

@@ -1,5 +1,7 @@
 """The gradient of the secret loss, which serves many turns (journal/bounded-gate.md)."""
 
+import math
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -9,6 +11,7 @@ from torch.nn import functional
 
 from mirelay.tasks.custom.format1_task import Format1Task
 from mirelay.tasks.task import Batch, Dataset, Indices, LossFunction
+from mirelay.tasks.training.gradients import compute_gradients
 from mirelay.tasks.training.logits import transform_logits
 from mirelay.tasks.training.runner import ModelRunner
 from mirelay.weights.model_weights import FloatArray, Weights
@@ -20,6 +23,7 @@ _BASE_EXAMPLE_COUNT, _EXAMPLES_PER_VERSION = 4096, 16
 _BIAS_PENALTY = 0.5  # Keeps the bias of a class without secret examples finite.
 _MAX_ITERATION_COUNT = 20
 _MAX_LOGIT_COUNT = 1 << 23
+_MIN_LOGIT = -1e3  # Relative to the largest of its row. A lower one is a mask, such as -inf.
 
 
 class SecretGradient(NamedTuple):
@@ -65,12 +69,7 @@ def compute_secret_gradient(
     indices = generator.permutation(len(secret_data))[:example_count]
     arguments, losses = (runner, anchor, secret_data, indices), list[float]()
     compute_losses = fit_calibrated_loss(*arguments)
-
-    def record_losses(model: nn.Module, batch: Batch, masks: torch.Generator) -> Tensor:
-        losses.extend((result := compute_losses(model, batch, masks)).tolist())
-        return result
-
-    gradient = compute_mean_gradient(*arguments, record_losses)
+    gradient = compute_mean_gradient(*arguments, compute_losses, losses.extend)
     return SecretGradient(gradient, indices[np.argsort(losses)[::-1]], anchor, compute_losses)
 
 
@@ -80,25 +79,31 @@ def compute_mean_gradient(
     dataset: Dataset,
     indices: Indices,
     compute_losses: LossFunction,
+    on_losses: Callable[[list[float]], None] = lambda losses: None,
 ) -> FloatArray:
     """Return the gradient of the mean loss, in the layout of `weights.parameters`.
 
     A non-finite element of a batch's gradient counts as 0. So does the whole gradient of a task of
-    format 1 whose loss is not differentiable.
+    format 1 whose loss is not differentiable. `on_losses` receives the losses of each batch.
     """
     result, slices = np.zeros_like(weights.parameters), weights.manifest.parameter_slices
     total, generator = torch.from_numpy(result), torch.Generator().manual_seed(0)
 
     def add_batch(model: nn.Module, batch: Batch) -> None:
-        parameters = [model.get_parameter(name) for name in slices]
+        values: list[float] = []
+
+        def compute_loss() -> Tensor:
+            values[:] = (losses := compute_losses(model, batch, generator)).tolist()
+            return losses.sum() / len(indices)
+
         try:
-            with torch.enable_grad():
-                loss = compute_losses(model, batch, generator).sum() / len(indices)
-            gradients = torch.autograd.grad(loss, parameters, materialize_grads=True)
+            gradients = compute_gradients(model, slices, compute_loss)
         except RuntimeError:
             if isinstance(runner.task, Format1Task):
                 return
             raise
+        finally:
+            on_losses(values)
         for span, gradient in zip(slices.values(), gradients, strict=True):
             total[span] += gradient.nan_to_num(0, 0, 0).flatten().cpu()
 
@@ -114,19 +119,24 @@ def fit_calibrated_loss(
     """Return the task's loss with the temperature and class biases that suit the examples best.
 
     Its gradient ignores a change in confidence or in class frequencies. A loss without a
-    cross-entropy, or with several class counts, is returned unchanged.
+    cross-entropy is returned unchanged. So is one whose columns are not classes, such as an
+    in-batch contrastive loss, and one whose logits have no positive temperature.
     """
     calls: list[tuple[Tensor, Tensor]] = []
 
     def record_logits(logits: Tensor, labels: Tensor) -> Tensor:
         is_labelled = (labels >= 0) & (labels < logits.shape[1])  # Not `ignore_index`.
-        is_labelled &= logits.isfinite().all(dim=1)
-        calls.append((logits[is_labelled].float().cpu(), labels[is_labelled].cpu()))
+        rows, labels = logits[is_labelled].float().cpu(), labels[is_labelled].cpu()
+        rows -= rows.amax(dim=1, keepdim=True)
+        is_usable = ~rows.isnan().any(dim=1) & (rows.gather(1, labels[:, None])[:, 0] > _MIN_LOGIT)
+        calls.append((rows[is_usable].clamp_(min=_MIN_LOGIT), labels[is_usable]))
         return logits
 
     record_losses = transform_logits(runner.task.compute_losses, record_logits)
     generator = torch.Generator().manual_seed(0)
-    for batch in runner.load_batches(dataset, indices):
+    # Evaluation batches have equal sizes. A training batch reveals columns that follow the size.
+    parts = filter(len, np.split(indices, [runner.task.recipe.batch_size]))
+    for batch in (item for part in parts for item in runner.load_batches(dataset, part)):
         runner.map_batches(
             weights, [batch], lambda model, batch: record_losses(model, batch, generator)
         )
@@ -135,10 +145,15 @@ def fit_calibrated_loss(
         if sum(logits.numel() for logits, _ in calls) >= _MAX_LOGIT_COUNT:
             break
     scale, biases = _fit_scale_and_biases(*map(torch.cat, zip(*calls, strict=True)))
-    return transform_logits(
-        runner.task.compute_losses,
-        lambda logits, _: scale * logits.float() + biases.to(logits.device),
-    )
+    if not (0 < scale < math.inf and biases.isfinite().all()):
+        return runner.task.compute_losses
+
+    def calibrate_logits(logits: Tensor, _: Tensor) -> Tensor:
+        if logits.shape[1] != len(biases):  # With dynamic padding, a rare batch has another count.
+            return logits
+        return scale * logits.float() + biases.to(logits.device)
+
+    return transform_logits(runner.task.compute_losses, calibrate_logits)
 
 
 def _fit_scale_and_biases(logits: Tensor, labels: Tensor) -> tuple[float, Tensor]:
@@ -146,6 +161,7 @@ def _fit_scale_and_biases(logits: Tensor, labels: Tensor) -> tuple[float, Tensor
     units = (len(labels) / (labels.bincount(minlength=logits.shape[1]) + 1)).sqrt()
     units *= len(labels) >= logits.shape[1]  # Fewer labels, as of a vocabulary, fit no biases.
     scale, biases = torch.ones((), requires_grad=True), torch.zeros_like(units, requires_grad=True)
+    is_masked = logits <= _MIN_LOGIT
     optimizer = torch.optim.LBFGS(
         [scale, biases], max_iter=_MAX_ITERATION_COUNT, line_search_fn="strong_wolfe"
     )
@@ -153,7 +169,8 @@ def _fit_scale_and_biases(logits: Tensor, labels: Tensor) -> tuple[float, Tensor
     def compute_objective() -> Tensor:
         optimizer.zero_grad()
         penalty = _BIAS_PENALTY * (units * biases).square().sum() / len(labels)
-        objective = functional.cross_entropy(scale * logits + units * biases, labels) + penalty
+        calibrated = (scale * logits + units * biases).masked_fill(is_masked, -math.inf)
+        objective = functional.cross_entropy(calibrated, labels) + penalty
         torch.autograd.backward(objective)
         return objective
 

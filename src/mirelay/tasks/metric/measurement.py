@@ -12,6 +12,7 @@ from mirelay.tasks.metric.covariance import CovarianceSum, select_max_dense_size
 from mirelay.tasks.metric.metric import Metric, TensorMetric, get_matrix_shape
 from mirelay.tasks.metric.settings import DEFAULT_METRIC_SETTINGS, MetricSettings
 from mirelay.tasks.task import Batch, Dataset, Indices, Task, TaskError
+from mirelay.tasks.training.gradients import compute_gradients
 from mirelay.tasks.training.runner import ModelRunner
 from mirelay.weights.manifest import TensorRole
 from mirelay.weights.model_weights import Weights
@@ -34,6 +35,8 @@ def measure_metric(
     batch_count = math.ceil(len(indices) / min(runner.task.recipe.batch_size, _MAX_BATCH_SIZE))
     batches = map(dataset.load_batch, np.array_split(indices, batch_count))
     runner.map_batches(weights, batches, functools.partial(sums.add_batch, batch_count))
+    if not sums.finite_count:
+        raise TaskError("cannot measure a metric: the gradient of each batch is not finite")
     for name, shape in sums.shapes.items():
         row_sum, column_sum = sums.covariances.pop(name)
         if not math.isfinite(trace := row_sum.compute_trace()):
@@ -67,19 +70,25 @@ class _GradientSums:
             for name, shape in self.shapes.items()
         }
         self.transposed_names: list[str] = []
+        self.finite_count = 0  # Of the batches. The others are omitted.
         self._task, self._generator = task, torch.Generator().manual_seed(0)
         self._pending: dict[str, Tensor] = {}
         self._added_count = 0
 
     def add_batch(self, batch_count: int, model: nn.Module, batch: Batch) -> None:
         self.transposed_names = _list_transposed_weights(model)
-        with torch.enable_grad():
+
+        def compute_loss() -> Tensor:
             losses = self._task.compute_losses(model, batch, self._generator)
             # With random signs, the products of different examples' gradients have a mean of 0.
             signs = torch.randn(len(losses), generator=self._generator).sign()
-            loss = (losses * signs.to(losses)).sum()
-        parameters = [model.get_parameter(name) for name in self.shapes]
-        gradients = torch.autograd.grad(loss, parameters, materialize_grads=True)
+            return (losses * signs.to(losses)).sum()
+
+        gradients = compute_gradients(model, self.shapes, compute_loss)
+        if all(item.sum().isfinite() for item in gradients):
+            self.finite_count += 1
+        else:
+            gradients = [torch.zeros_like(item) for item in gradients]
         self._added_count += 1
         is_group_end = self._added_count * _WIDE_GRADIENT_COUNT % batch_count < _WIDE_GRADIENT_COUNT
         for (name, shape), gradient in zip(self.shapes.items(), gradients, strict=True):

@@ -1,7 +1,7 @@
 """Stops a model that outgrows the memory, before the operating system kills a process."""
 
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from typing import Any
 
@@ -53,14 +53,22 @@ def limit_model_memory(copy_count: int = 0) -> Iterator[None]:
         _active_limit.reset(token)
 
 
-@contextmanager
-def skip_parameter_values() -> Iterator[None]:
-    """Register new parameters on the meta device, where they take neither memory nor time."""
+def create_without_values(create_model: Callable[[], nn.Module]) -> nn.Module:
+    """Register the parameters on the meta device, where they take neither memory nor time.
+
+    A model that reads a parameter or its device in `__init__`, like timm's Swin, gets values.
+    """
     token = _is_skipping_values.set(True)
-    try:
-        yield
-    finally:
-        _is_skipping_values.reset(token)
+    with suppress(Exception):  # Any other cause raises it again below.
+        try:
+            model = create_model()
+        finally:
+            _is_skipping_values.reset(token)
+        attributes = (item for module in model.modules() for item in vars(module).values())
+        tensors = (item for item in (*model.buffers(), *attributes) if isinstance(item, Tensor))
+        if not any(item.is_meta and not isinstance(item, nn.Parameter) for item in tensors):
+            return model
+    return create_model()
 
 
 def reserve_copies(size_bytes: int) -> None:

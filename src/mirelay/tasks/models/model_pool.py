@@ -12,9 +12,9 @@ from mirelay.tasks.compute.linear_kernels import use_onednn_kernels
 from mirelay.tasks.custom.format1_task import Format1Task
 from mirelay.tasks.models.frozen_parameters import allow_frozen_writes
 from mirelay.tasks.models.memory_guard import (
+    create_without_values,
     limit_model_memory,
     reserve_copies,
-    skip_parameter_values,
 )
 from mirelay.tasks.models.model_state import create_manifest, release_parameters
 from mirelay.tasks.pretrained.task import PretrainedTask
@@ -54,9 +54,9 @@ class ModelPool:
         """Another task's code may derive further state from the values of its parameters."""
         if not isinstance(self._task, PretrainedTask):
             return self._task.create_model()
-        with skip_parameter_values():
-            model = self._task.create_model()
-        reserve_copies(sum(item.nbytes for item in model.parameters() if item.requires_grad))
+        model = create_without_values(self._task.create_model)
+        trained = (item for item in model.parameters() if item.requires_grad and item.is_meta)
+        reserve_copies(sum(item.nbytes for item in trained))
         return model
 
     def _prepare_model(self, model: nn.Module, device: str) -> nn.Module:

@@ -11,7 +11,7 @@ from torch import Tensor, nn
 
 from mirelay.protocol.network import TaskSpecification
 from mirelay.tasks.custom.pinning import load_pinned_task
-from mirelay.tasks.models.memory_guard import limit_model_memory, skip_parameter_values
+from mirelay.tasks.models.memory_guard import create_without_values, limit_model_memory
 from mirelay.tasks.pretrained.task import PretrainedTask
 from mirelay.tasks.registry import MODEL_IMPORTERS
 from mirelay.tasks.task import TaskError
@@ -45,8 +45,8 @@ def export_model(
     """
 
     def load_model() -> Any:
-        with limit_model_memory(), skip_parameter_values():
-            model = task.create_model()
+        with limit_model_memory():
+            model = create_without_values(task.create_model)
         _assign_tensors(model, safetensors.torch.load_file(weights_path), bool(task.lora_rank))
         if task.lora_rank is not None:
             _clear_unused_adapters(task, model)

@@ -9,7 +9,7 @@ import torch
 from torch import Tensor
 
 from mirelay.tasks.models.frozen_parameters import convert_array, convert_tensor
-from mirelay.tasks.models.memory_guard import skip_parameter_values
+from mirelay.tasks.models.memory_guard import create_without_values
 from mirelay.tasks.pretrained.configs import describe_architecture, list_missing_names
 from mirelay.tasks.pretrained.extras import import_extra
 from mirelay.tasks.pretrained.sources import ModelSource
@@ -70,8 +70,7 @@ def write_verified_checkpoint(
     checkpoint: Path,
 ) -> None:
     """Build the model as other machines do, and require the losses of the consumed `original`."""
-    with skip_parameter_values():
-        model = task.create_base_model()
+    model = create_without_values(task.create_base_model)
     model.load_state_dict(original.state_dict(keep_vars=True), assign=True)
     model = configure_tuning(model, task.trainable_modules, task.lora_rank).eval()
     indices = sample_indices(dataset := task.load_dataset(training_data))

@@ -1,5 +1,7 @@
 """Polyak steps in a metric that all contributors share (journal/preconditioned-recipe.md)."""
 
+import math
+
 import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
@@ -14,6 +16,7 @@ from mirelay.tasks.training.muon import clip_singular_values, orthogonalize_matr
 MAX_ITERATED_WIDTH = 512
 _CLIPPED_RANK = 128
 _MIN_CLIPPED_SHARE = 1 / 41  # Three iterations amplify a small singular value by 41.
+_MAX_STEP_SIZE = torch.finfo(torch.float32).max
 
 
 class PreconditionedOptimizer(Optimizer):
@@ -57,11 +60,14 @@ class PreconditionedOptimizer(Optimizer):
         """Apply and free the accumulated gradients, if there are any."""
         directions, slope = {}, 0.0
         for parameter, metric in self._metrics.items():
-            if (gradient := parameter.grad) is not None:
+            if parameter.grad is not None:
+                gradient = parameter.grad.to_dense()
                 directions[parameter] = direction = self._compute_direction(metric, gradient)
                 slope += float(gradient.mul_(direction).sum())
                 parameter.grad = None
         step_size = self.param_groups[0]["lr"] * self._loss_sum / slope if slope else 0.0
+        if abs(step_size) > _MAX_STEP_SIZE:  # torch would raise. The self-check finds the result.
+            step_size = math.inf
         for parameter, direction in directions.items():
             parameter.sub_(direction, alpha=step_size)
         self._loss_sum = 0.0
