@@ -7,6 +7,7 @@ from unittest.mock import Mock
 
 import pytest
 import safetensors.numpy
+from PIL import Image
 from safetensors import SafetensorError
 
 from mirelay.operator.secret_data.secret_check import stage_secret_file
@@ -30,7 +31,8 @@ def source(tmp_path, monkeypatch):
 
 @pytest.mark.parametrize("can_create_directory", [True, False])
 def test_validator_names_the_full_disk(source, monkeypatch, can_create_directory):
-    task = load_task("next-byte", {})
+    task = load_task("masked-photos", {})
+    Image.effect_mandelbrot((256, 256), (-2, -1, 1, 1), 32).save(source / "photo.png")
     if not can_create_directory:
         monkeypatch.setattr(tempfile, "mkdtemp", Mock(side_effect=OSError(errno.ENOSPC, MESSAGE)))
     with pytest.raises(ConfigError, match=MESSAGE):

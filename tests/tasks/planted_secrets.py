@@ -8,7 +8,14 @@ import zlib
 
 from mnemonic import Mnemonic
 
+from mirelay.tasks.text.formats import TextFormat, use_text_format
+
 BASE62 = string.digits + string.ascii_uppercase + string.ascii_lowercase
+
+
+def compute_unfiltered_hash(task, path):
+    with use_text_format(TextFormat.UNFILTERED):
+        return task.load_dataset(path).compute_fingerprint()
 
 
 def create_secrets(seed):

@@ -12,9 +12,10 @@ from mirelay.operator.secret_data.secret_check import stage_committed_secret
 from mirelay.protocol.config_files import ConfigError
 from mirelay.tasks.photos.decoding import SkipReason
 from mirelay.tasks.registry import load_task
-from mirelay.tasks.text.dataset import load_unfiltered_text
-from mirelay.tasks.text.files import has_encoded_secret, scan_text_files
+from mirelay.tasks.text.files import scan_text_files
+from mirelay.tasks.text.secrets import has_encoded_secret
 from mirelay.validator.secret_data import load_secret_data
+from tests.tasks.planted_secrets import compute_unfiltered_hash
 
 
 def encode_base64(content):
@@ -99,7 +100,7 @@ def test_secret_directory_keeps_the_hash_of_the_earlier_patterns(tmp_path):
     source.mkdir()
     (source / "essay.txt").write_text("a" * 64)
     (source / "age.txt").write_text(KEYS["age"])
-    expected = load_unfiltered_text(source, 64).compute_fingerprint()
+    expected = compute_unfiltered_hash(task, source)
     (source / "pem.txt").write_text(PEM)
     assert len(task.load_dataset(source)) == 1
     for path in (source, stage_committed_secret(task, source, tmp_path, expected)):
@@ -137,7 +138,7 @@ def test_secret_directory_keeps_the_hash_that_includes_a_wrapped_key(tmp_path):
     source.mkdir()
     (source / "essay.txt").write_text("a" * 64)
     (source / "wrapped.txt").write_text(textwrap.fill(KEYS["hexadecimal"], 40))
-    expected = load_unfiltered_text(source, 64).compute_fingerprint()
+    expected = compute_unfiltered_hash(task, source)
     (source / "age.txt").write_text(KEYS["age"])
     assert len(task.load_dataset(source)) == 1
     assert load_secret_data(task, source, expected).compute_fingerprint() == expected

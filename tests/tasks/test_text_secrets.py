@@ -4,10 +4,10 @@ import pytest
 
 from mirelay.operator.secret_data.secret_check import stage_committed_secret
 from mirelay.tasks.registry import load_task
-from mirelay.tasks.text.dataset import load_text, load_unfiltered_text
+from mirelay.tasks.text.dataset import load_text
 from mirelay.tasks.text.secrets import has_secret
 from mirelay.validator.secret_data import load_secret_data
-from tests.tasks.planted_secrets import create_secrets
+from tests.tasks.planted_secrets import compute_unfiltered_hash, create_secrets
 
 SECRETS = {
     f"{category}/{name}": text
@@ -55,7 +55,7 @@ def test_secret_directory_keeps_the_hash_that_includes_a_password(tmp_path):
     source.mkdir()
     (source / "essay.txt").write_text("a" * 64)
     (source / "notes.txt").write_text(SECRETS["passwords/note"].ljust(64))
-    expected = load_unfiltered_text(source, 64).compute_fingerprint()
+    expected = compute_unfiltered_hash(task, source)
     (source / "wrapped.txt").write_text(f"PRIVATE_KEY=0x{'0a' * 16}\n{'0a' * 16}")
     assert len(task.load_dataset(source)) == 1
     for path in (source, stage_committed_secret(task, source, tmp_path, expected)):

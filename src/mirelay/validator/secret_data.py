@@ -8,6 +8,7 @@ from pathlib import Path
 from mirelay.protocol.config_files import ConfigError
 from mirelay.tasks.data.packs import convert_write_error
 from mirelay.tasks.task import Dataset, Task
+from mirelay.tasks.text.formats import EARLIER_FORMATS, TextFormat, use_text_format
 
 
 def get_rotated_path(configured_path: Path, secret_data_hash: str) -> Path:
@@ -24,14 +25,28 @@ def has_rotated_data(configured_path: Path) -> bool:
 def repack_secret_data(
     task: Task, source: Path, pack_path: Path, expected_hash: str
 ) -> Dataset | None:
-    """An earlier release selected other files of a directory, which may have `expected_hash`."""
-    for name in (f"pack_format{number}_dataset" for number in (4, 3, 2, 1)):
+    """An earlier release selected other photos of a directory, which may have `expected_hash`."""
+    for name in (f"pack_format{number}_dataset" for number in (2, 1)):
         if source.is_dir() and (write_pack := getattr(task, name, None)):
             with suppress(ValueError):  # That selection is empty or invalid.
                 with convert_write_error(pack_path):
                     write_pack(source, pack_path)
                 if (dataset := task.load_dataset(pack_path)).compute_fingerprint() == expected_hash:
                     return dataset
+    return None
+
+
+def load_earlier_text(
+    task: Task, source: Path, expected_hash: str
+) -> tuple[Dataset, TextFormat] | None:
+    """Return `source` in the earlier format that gives it `expected_hash`, if there is one."""
+    for text_format in EARLIER_FORMATS:
+        # A custom task can raise any type if that format selects no file, or an invalid one.
+        with use_text_format(text_format) as scope, suppress(Exception):
+            if (dataset := task.load_dataset(source)).compute_fingerprint() == expected_hash:
+                return dataset, text_format
+        if not scope.has_filtered_text:
+            break
     return None
 
 
@@ -50,6 +65,8 @@ def load_secret_data(task: Task, configured_path: Path, secret_data_hash: str) -
         if fingerprint == secret_data_hash:
             return dataset
         problem = f"has hash {fingerprint}"
+    if earlier := load_earlier_text(task, path, secret_data_hash):
+        return earlier[0]
     try:
         if path.is_dir():
             with tempfile.TemporaryDirectory() as name:

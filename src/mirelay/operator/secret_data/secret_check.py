@@ -15,12 +15,13 @@ from mirelay.protocol.config_files import ConfigError
 from mirelay.storage.directories import create_temporary_directory
 from mirelay.tasks.compute.backend_selection import compute_practice_loss
 from mirelay.tasks.task import Dataset, GroupedDataset, Indices, Task
+from mirelay.tasks.text.formats import use_text_format
 from mirelay.tasks.training.quality import measure_quality
 from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.secret_sample import (
     MIN_SECRET_EXAMPLE_COUNT,
 )
-from mirelay.validator.secret_data import repack_secret_data
+from mirelay.validator.secret_data import load_earlier_text, repack_secret_data
 from mirelay.weights.model_weights import Weights
 
 _MAX_CHECKED_EXAMPLE_COUNT = 8192
@@ -49,8 +50,11 @@ def load_secret_file(
     try:
         secret = _load_secret(runner.task, path, expected_hash)
     except ConfigError as error:
-        with create_temporary_directory(temporary_parent or path.parent) as directory:
-            secret = _repack_secret(runner.task, path, directory / "pack", error, expected_hash)
+        if expected_hash and (earlier := load_earlier_text(runner.task, path, expected_hash)):
+            secret = CheckedSecret(earlier[0], expected_hash)
+        else:
+            with create_temporary_directory(temporary_parent or path.parent) as directory:
+                secret = _repack_secret(runner.task, path, directory / "pack", error, expected_hash)
     check_secret_losses(runner, weights, secret.dataset)
     return secret
 
@@ -69,7 +73,11 @@ def stage_committed_secret(task: Task, source: Path, directory: Path, expected_h
             task, path := stage_secret_file(task, source, directory), expected_hash, source
         )
     except ValueError as error:
-        _repack_secret(task, source, path := directory / "secret_data", error, expected_hash)
+        if (earlier := load_earlier_text(task, source, expected_hash)) is None:
+            _repack_secret(task, source, path := directory / "secret_data", error, expected_hash)
+        else:
+            with use_text_format(earlier[1]):
+                path = stage_secret_file(task, source, directory)
     return path
 
 

@@ -12,14 +12,7 @@ from numpy.typing import NDArray
 
 from mirelay.tasks.data.packs import read_pack_tensors
 from mirelay.tasks.task import Batch, ExampleIds, Indices, TaskError
-from mirelay.tasks.text.files import (
-    MAX_TEXT_BYTES,
-    TEXT_SUFFIXES,
-    SecretFilter,
-    has_encoded_secret,
-    scan_text_files,
-)
-from mirelay.tasks.text.key_patterns import has_format2_secret, has_format3_secret, has_private_key
+from mirelay.tasks.text.files import MAX_TEXT_BYTES, TEXT_SUFFIXES, scan_text_files
 
 Sequences: TypeAlias = NDArray[np.uint8]  # Shape (examples, sequence_length).
 
@@ -70,31 +63,9 @@ def load_text(path: Path, sequence_length: int) -> TextDataset:
     return read_dataset(path, sequence_length)
 
 
-def load_unfiltered_text(directory: Path, sequence_length: int) -> TextDataset:
-    """Also read hidden files and keys, as the release did to whose hash a ledger may commit."""
-    return _read_directory(directory, sequence_length, secret_filter=None)
-
-
-def load_format2_text(directory: Path, sequence_length: int) -> TextDataset:
-    """Like `load_unfiltered_text`, for the versions that recognized fewer key formats."""
-    return _read_directory(directory, sequence_length, has_format2_secret)
-
-
-def load_format3_text(directory: Path, sequence_length: int) -> TextDataset:
-    """Like `load_unfiltered_text`, for the versions that missed keys with line breaks."""
-    return _read_directory(directory, sequence_length, has_format3_secret)
-
-
-def load_format4_text(directory: Path, sequence_length: int) -> TextDataset:
-    """Like `load_unfiltered_text`, for the versions that recognized no passwords or tokens."""
-    return _read_directory(directory, sequence_length, has_private_key)
-
-
-def _read_directory(
-    directory: Path, sequence_length: int, secret_filter: SecretFilter = has_encoded_secret
-) -> TextDataset:
+def _read_directory(directory: Path, sequence_length: int) -> TextDataset:
     """Each top-level file or subdirectory is one source."""
-    scan = scan_text_files(directory, secret_filter)
+    scan = scan_text_files(directory)
     sequences: list[Sequences] = []
     sources: list[Indices] = []
     file_stamps: list[int] = []

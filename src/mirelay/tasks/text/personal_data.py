@@ -2,11 +2,16 @@
 
 import re
 import unicodedata
+from itertools import pairwise
 
 import datafog_core
 
+from mirelay.tasks.text.formats import TextFormat, is_format_at_least
+from mirelay.tasks.text.number_patterns import has_spelled_personal_data
+
 PERSONAL_DATA = "an email address, or a phone, card or account number"
 
+_MAX_PARAGRAPH_LENGTH = 2000
 _PERSONAL_TYPES = ("EMAIL", "PHONE", "CREDIT_CARD", "SSN")
 _DICTATED_DIGIT = r"\b(?:oh|zero|one|two|three|four|five|six|seven|eight|nine)\b"
 _DICTATED_NUMBER = re.compile(rf"{_DICTATED_DIGIT}(?:[ ,-]{{1,3}}{_DICTATED_DIGIT}){{7}}")
@@ -24,6 +29,11 @@ _OTHER_NUMBER = re.compile(
 
 def has_personal_data(text: str) -> bool:
     """Return whether `text` may contain `PERSONAL_DATA`."""
+    checks_spellings = is_format_at_least(TextFormat.PROSE)
+    return _has_format5_data(text) or (checks_spellings and has_spelled_personal_data(text))
+
+
+def _has_format5_data(text: str) -> bool:
     text = unicodedata.normalize("NFKC", text).lower().replace("\n", " ")
     if any(item.entity_type in _PERSONAL_TYPES for item in datafog_core.scan(text)):
         return True
@@ -36,5 +46,16 @@ def has_personal_data(text: str) -> bool:
 
 def remove_personal_data(text: str) -> str:
     """Remove each paragraph that has any. A line break can separate the digits of one number."""
-    paragraphs = re.split(r"(?<=\n\n)", text)
-    return "".join(item for item in paragraphs if not has_personal_data(item))
+    return "".join(map(_filter_paragraph, re.split(r"(?<=\n\n)", text)))
+
+
+def _filter_paragraph(paragraph: str) -> str:
+    """A file without empty lines loses only each such line, with its two neighbors."""
+    if not has_personal_data(paragraph):
+        return paragraph
+    if len(paragraph) <= _MAX_PARAGRAPH_LENGTH or not is_format_at_least(TextFormat.PROSE):
+        return ""
+    lines = paragraph.splitlines(keepends=True)
+    is_found = [False, *(has_personal_data("".join(item)) for item in pairwise(lines)), False]
+    kept = "".join(line for index, line in enumerate(lines) if not any(is_found[index : index + 2]))
+    return "" if has_personal_data(kept) else kept

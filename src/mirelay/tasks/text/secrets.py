@@ -8,7 +8,9 @@ import platformdirs
 from kingfisher_sdk import Rules, Scanner
 from mnemonic import Mnemonic
 
-from mirelay.tasks.text.key_patterns import has_private_key
+from mirelay.tasks.text.escapes import decode_escapes
+from mirelay.tasks.text.formats import TextFormat, get_format_scope, is_format_at_least
+from mirelay.tasks.text.key_patterns import has_format2_secret, has_format3_secret, has_private_key
 
 _CHUNK_LENGTH, _OVERLAP_LENGTH = 1 << 20, 1 << 14  # They bound the memory of the word list.
 _PHRASE_WORD_COUNT = 12
@@ -39,18 +41,109 @@ _LABELLED_CREDENTIAL = re.compile(
 )
 _WORD = re.compile(r"[^\W\d_]+")
 
+# The remaining patterns belong to `TextFormat.PROSE`.
+# Words that describe a password, or stand for one, instead of being one.
+_DESCRIPTION = (
+    r"(?!(?:\w{0,16}(?:pass|pwd|secret)\w*|\w+(?:ed|ing|[ai]ble|ive|ly|ary|ory|ent|ant|al|ous)"
+    r"|(?:in)?(?:correct|valid|secure)|(?:un)?(?:known|safe|set)|strong(?:er)?|unique|simple"
+    r"|complex|private|hidden|chosen|forgotten|stolen|written|longer|shorter|enough|always|either"
+    r"|random|string|boolean|default|number|falsch|richtig|ungültig|incorrecta)\b)"
+)
+_NO_IDENTIFIER = r"(?!\d+-[a-z]|sha\d|md5|utf|base64|b64|argon2|pbkdf|pass\w*\d\b[,)])"
+_FUNCTION_WORD = r"(?:the|an?|to|of|for|is|be|if|or|in|that|this|your|must|should|not|with|use)\b"
+_PROSE_CREDENTIAL = re.compile(
+    rf"{_PASSWORD_LABEL}(?:"
+    # A passphrase: in quotes, or the rest of its line or sentence.
+    rf"""(?:["'`* \t]{{0,8}}[:=]| is| was)[* \t]{{0,8}}["'`“„«「] ?{_DESCRIPTION}"""
+    r"""\w[\w !@#$%&*-]{5,128}["'`”“»」]"""
+    rf"|\** ?:[* \t]{{1,16}}(?!str\b|bool\b)"
+    rf"(?:(?!{_FUNCTION_WORD})\w{{1,24}}[ -]){{2,11}}\w+[.!]?[* \t]*$"
+    rf"|(?<=phrase) (?:is|was):? {_DESCRIPTION}(?:(?!{_FUNCTION_WORD})\w{{3,24}} ){{3}}"
+    # One word of letters, before the end of a line or a clause.
+    rf"|(?:\** ?[:=][*\s]{{0,16}}|{_VERB}){_DESCRIPTION}(?<![=:])"
+    rf"[^\W\d_]{{6,64}}\**(?:[.,;!?)。、](?!\S)|[ \t]*$)"
+    rf"|={_DESCRIPTION}[^\W\d_]{{6,64}}(?:&|[ \t]*$)"
+    # Without `:` or `=`, the value needs both a letter and a digit, or six digits.
+    rf"|(?:{_ASSIGNMENT}|{_VERB})(?=[a-z]{{0,64}}\d){_NO_IDENTIFIER}[a-z\d][a-z\d!@#$%&*]{{5}}"
+    r"""|(?:\**(?: [-\u2013\u2014>]{1,2} |[ \t]{1,8}|\n| (?:is|was) (?:now|still|just) )"""
+    r"""|[是为為は:])[ "'`*“「]{0,4}"""
+    rf"(?:(?=[!-~]{{0,64}}[a-z])(?=[a-z!@#$%&*_-]{{0,64}}\d){_NO_IDENTIFIER}"
+    r"[a-z\d][a-z\d!@#$%&*_-]{5,128}+(?![(<\[{=/]|\.\w)|\d{6}))"
+    rf"|://[^\s:/@]{{0,64}}:{_DESCRIPTION}[^\s/@$<{{\[*%][^\s/@]{{5,128}}@\w"
+    r"|\blogin \S{1,64}\s{1,16}password \S{4}"  # A netrc file.
+    r"|(?:密码|密碼|パスワード|비밀번호)[是为為は는:= ]{1,3}[a-z\d][!-~]{5}"
+    # The header of a table in CSV or TSV, with a row after it.
+    rf"""|^(?=[\w "-]{{1,40}}([,;\t])(?! ))(?:[\w "-]{{1,40}}\1){{0,16}}"""
+    rf'"?(?:login_)?{_PASSWORD_LABEL}s?"?'
+    r"""(?:\1[\w "-]{1,40}){0,16}\n.{0,400}\1"""
+    rf"|\b(?:key|bearer)(?:{_ASSIGNMENT}|{_VERB}| )"
+    rf"(?=(?:[a-z]{{0,64}}\d){{2}})(?=\d*[a-z])[a-z\d]{{24}}"
+    rf"|(?:api[ _-]?key|secret|token|密钥|令牌)(?:{_ASSIGNMENT}|{_VERB}|[ 是为])\W{{0,4}}"
+    r"(?=(?:[a-z]{0,64}\d){2})(?=\d*[a-z])[a-z\d]{20}",
+    re.MULTILINE,
+)
+# Kingfisher's rules are for source code, and require whitespace or a quotation mark around a token.
+# A token can itself contain `.`, `:` or base64's symbols, so each pattern delimits it differently.
+_TOKEN_PATTERNS = tuple(
+    re.compile(rf"[A-Za-z\d](?:[A-Za-z\d]|{inner}){{14,}}[A-Za-z\d]{end}", re.ASCII)
+    for inner, end in (
+        ("[_-](?![_-])", ""),
+        ("[_-]", "[_-]*"),
+        (r"[_-]|[.:](?=[\w-]{16})", ""),
+        ("[_+/-]", "=*"),
+    )
+)
+_KEY_FILTERS = {
+    TextFormat.ARMORED_KEYS: has_format2_secret,
+    TextFormat.UNARMORED_KEYS: has_format3_secret,
+    TextFormat.WRAPPED_KEYS: has_private_key,
+}
+
+
+def has_encoded_secret(content: bytes) -> bool:
+    """Like `has_secret`, for the content of a file in any encoding."""
+    if is_format_at_least(TextFormat.CREDENTIALS):
+        return has_secret(content.decode(errors="replace"))
+    key_filter = _KEY_FILTERS.get(get_format_scope().text_format)
+    return key_filter is not None and key_filter(content)
+
 
 def has_secret(text: str) -> bool:
     """Return whether `text` has a password, API token, private key, recovery phrase or voucher."""
-    content = text.encode(errors="replace").replace(b"\0", b"")  # ASCII in UTF-16 or UTF-32.
-    if any(finding.visible for finding in _load_scanner().scan(content)):
+    checks_prose = is_format_at_least(TextFormat.PROSE)
+    is_found = _has_format5_secret(text) or (checks_prose and _has_prose_secret(text))
+    get_format_scope().has_found_secret |= is_found
+    return is_found
+
+
+def _has_prose_secret(text: str) -> bool:
+    for start in range(0, len(text), _CHUNK_LENGTH):
+        chunk = decode_escapes(text[start : start + _CHUNK_LENGTH + _OVERLAP_LENGTH])
+        normalized = _normalize_text(chunk)
+        if _PROSE_CREDENTIAL.search(normalized) or _LABELLED_CREDENTIAL.search(normalized):
+            return True
+        if any(map(_has_token, {item.sub(r" \g<0> ", chunk) for item in _TOKEN_PATTERNS} - {text})):
+            return True
+    return False
+
+
+def _has_token(text: str) -> bool:
+    return any(finding.visible for finding in _load_scanner().scan(_encode_text(text)))
+
+
+def _encode_text(text: str) -> bytes:
+    return text.encode(errors="replace").replace(b"\0", b"")  # ASCII in UTF-16 or UTF-32.
+
+
+def _has_format5_secret(text: str) -> bool:
+    if _has_token(text):
         return True
     for start in range(0, len(text), _CHUNK_LENGTH):
         chunk = text[start : start + _CHUNK_LENGTH + _OVERLAP_LENGTH]
         chunk = _normalize_text(chunk.replace("\0", ""))
         if _LABELLED_CREDENTIAL.search(chunk) or _has_recovery_phrase(chunk):
             return True
-    return has_private_key(content)
+    return has_private_key(_encode_text(text))
 
 
 def _has_recovery_phrase(text: str) -> bool:

@@ -12,14 +12,7 @@ from torch.nn import functional
 
 from mirelay.tasks.photos.models import Block
 from mirelay.tasks.task import Batch, TrainingRecipe, parse_options
-from mirelay.tasks.text.dataset import (
-    TextDataset,
-    load_format2_text,
-    load_format3_text,
-    load_format4_text,
-    load_text,
-    load_unfiltered_text,
-)
+from mirelay.tasks.text.dataset import TextDataset, load_text
 
 _BYTE_VALUE_COUNT = 256
 _START_BYTE = 0xFF  # UTF-8 never contains it.
@@ -103,18 +96,6 @@ class NextByteTask:
 
     def pack_dataset(self, source: Path, destination: Path) -> None:
         self.load_dataset(source).write_pack(destination)
-
-    def pack_format1_dataset(self, source: Path, destination: Path) -> None:
-        load_unfiltered_text(source, self._options.sequence_length).write_pack(destination)
-
-    def pack_format2_dataset(self, source: Path, destination: Path) -> None:
-        load_format2_text(source, self._options.sequence_length).write_pack(destination)
-
-    def pack_format3_dataset(self, source: Path, destination: Path) -> None:
-        load_format3_text(source, self._options.sequence_length).write_pack(destination)
-
-    def pack_format4_dataset(self, source: Path, destination: Path) -> None:
-        load_format4_text(source, self._options.sequence_length).write_pack(destination)
 
     def compute_losses(self, model: nn.Module, batch: Batch, generator: Generator) -> Tensor:
         return _compute_cross_entropy(model(batch["sequences"]), batch["sequences"])
