@@ -25,3 +25,6 @@ The same run restored a backup from before a redemption that 0.3.0 had paid. Ano
 too. The command reported the first account as overpaid by 5,000. Neither that backup nor a file of format 1 has the serial, so the
 second redemption looks like the first one of any other voucher, and withholding it would leave honest accounts unpaid.
 The manual therefore requires a backup after the last batch of 0.3.0.
+
+A challenger's award from a paid voucher is no longer paid again ([F1703](F1703-voucher-paid-twice-after-loss.md)). Rewards that a restore returns to the pool still are.
+That and the voucher of 0.3.0 have expected failures in `tests/operator/test_payouts.py`.

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from mirelay.contributor.account import join_network, withdraw_credits
+from mirelay.contributor.account import _PendingWithdrawal, join_network, withdraw_credits
 from mirelay.contributor.state import StateDirectory
 from mirelay.protocol.commands import WithdrawCredits
 from mirelay.protocol.network import Role
@@ -88,3 +88,20 @@ async def test_only_the_operator_reads_a_payout_reference(start_network, tmp_pat
     assert not any(b"example.org" in entry.body for entry in await network.audit_ledger())
     assert await pay_next_batch(network.operator.directory, paid_directory) == 50
     assert b",50,'=mina@example.org," in (paid_directory / "payouts-1.csv").read_bytes()
+    assert (paid_directory / "payouts-1.csv").stat().st_mode & 0o777 == 0o600
+
+
+@pytest.mark.parametrize("is_applied", [False, True])
+async def test_pending_withdrawal_of_an_earlier_release_applies_once_and_sends_no_new_plaintext(
+    start_network, tmp_path, is_applied
+):
+    network, account = await start_network(1), StateDirectory(tmp_path / "account")
+    await join_network(account, network.invite, network.operator.issue_voucher(50))
+    request = WithdrawCredits(20, "mina@example.org")
+    account.write_file("withdrawal.json", _PendingWithdrawal(request, 20))
+    if is_applied:
+        await commit_request(network, account.load_key(), request)
+    await withdraw_credits(account, 20, "mina@example.org")
+    entries = await network.audit_ledger()
+    assert sum(b"credits_withdrawn" in entry.body for entry in entries) == 1
+    assert any(b"example.org" in entry.body for entry in entries) == is_applied

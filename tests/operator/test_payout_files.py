@@ -40,6 +40,7 @@ def load_texts(directory, *texts, encoding="utf-8"):
         ["".join(f"note,{line}" for line in (HEADER, FIRST_ROW, SECOND_ROW))],
         [HEADER + FIRST_ROW + "\ufeff" + HEADER + SECOND_ROW],
         [TEXT.replace("'", "")],
+        ["By account ID, May\n" + TEXT.replace(",", ";")],
         [HEADER + FIRST_ROW, TEXT, HEADER],
     ],
     ids=lambda texts: "",
@@ -53,6 +54,11 @@ def test_resaved_files_have_the_same_payments(tmp_path, texts):
     [
         ([""], "no header"),
         ([FIRST_ROW + HEADER], "line 1 lacks the column"),
+        ([HEADER + FIRST_ROW, f'"{HEADER.strip()}"\n"{SECOND_ROW.strip()}"'], "as one column"),
+        ([f'"{SECOND_ROW.strip()}"\n' + HEADER + FIRST_ROW], "line 1 lacks the column"),
+        ([HEADER + FIRST_ROW], "has row 2 of 2 of batch 1"),
+        ([HEADER + SECOND_ROW], "has row 1 of 2 of batch 1"),
+        ([HEADER + FIRST_ROW.replace("1 of 2", "1 of 1")], "line 2 has a wrong checksum"),
         ([TEXT[:-30]], "line 3 lacks the column"),
         ([TEXT.replace("vouchers", "notes")], "lacks the column 'vouchers'"),
         ([TEXT.replace("batch", "amount")], "lacks or repeats batch, amount"),
@@ -60,7 +66,8 @@ def test_resaved_files_have_the_same_payments(tmp_path, texts):
         ([TEXT.replace(",5000,", ",-5000,")], "line 2 has amount='-5000'"),
         ([TEXT.replace("Serial-1:4000 ", "")], "line 2 has a wrong checksum"),
         ([TEXT.replace("b" * 64, "d" * 64)], "line 2 has a wrong checksum"),
-        ([TEXT.replace("\n2,", "\n1,")], "format_version=1"),
+        ([TEXT.replace("\n3,", "\n1,")], "format_version=1"),
+        ([TEXT.replace("\n3,", "\n2,")], "line 2 has a wrong checksum"),
         ([encode_payments("f" * 64, PAYMENTS).decode()], "another network"),
         ([TEXT + FIRST_ROW], "pay-01 is listed twice"),
         ([TEXT, TEXT.replace(",77,", ",78,")], "pay-02 is listed twice"),
@@ -94,3 +101,14 @@ def test_reference_stays_text_with_any_delimiter(tmp_path, reference):
 def test_account_with_many_vouchers_does_not_block_payouts(tmp_path):
     payments = [replace(PAYMENTS[0], vouchers={f"{index:032}": 1 for index in range(5000)})]
     assert load_texts(tmp_path, encode_payments(NETWORK_ID, payments).decode()) == payments
+
+
+def test_deleted_row_can_be_stated_as_unpaid(tmp_path):
+    assert load_texts(tmp_path, HEADER + FIRST_ROW + ",1,,,0,,,2 of 2") == PAYMENTS[:1]
+
+
+def test_format_2_has_only_the_paid_rows(tmp_path):
+    row = f"2,1,pay-02,{'c' * 64},77,'payee,',sum-1ed8bbc387ff1d12"
+    assert load_texts(tmp_path, HEADER.replace("row,", "") + row) == [
+        replace(PAYMENTS[1], format_version=2)
+    ]

@@ -7,11 +7,23 @@ import pytest
 from msgspec.structs import replace
 
 from mirelay.ledger.machine import Ledger
-from mirelay.operator.payments.payout_files import PayoutError, load_payments
+from mirelay.operator.payments.payout_files import Payment, PayoutError, load_payments
 from mirelay.operator.payments.payouts import WithdrawalTotals, compute_batch
 from mirelay.protocol import commands, events
-from mirelay.protocol.records import PayoutBatch
-from tests.ledger.driver import CONTRIBUTORS, OPERATOR, LedgerDriver, compute_hash, forge_entry
+from mirelay.protocol.commands import GateDecision
+from mirelay.protocol.records import Outcome, PayoutBatch
+from tests.ledger.driver import (
+    BOND,
+    CONTRIBUTORS,
+    DEPOSIT,
+    MAX_REWARD,
+    OPERATOR,
+    WINDOW_MS,
+    LedgerDriver,
+    compute_hash,
+    forge_entry,
+    get_events,
+)
 from tests.support.payouts import PaymentSystem, sum_by_account
 
 FIRST, SECOND, THIRD = CONTRIBUTORS
@@ -36,12 +48,32 @@ class PayoutDriver(LedgerDriver):
     def withdraw_credits(self, key, amount, reference="payee"):
         self.send(key, commands.WithdrawCredits(amount, reference))
 
-    def export_batch(self, number=None):
+    def lose_bond(self, key):
+        """Like the next one, it changes nothing if the account lacks the credits."""
+        if self.get_balance(key) >= BOND:
+            self.report_challenge(self.start_challenge(self._start_window(), key), is_upheld=False)
+
+    def forfeit_deposit(self, key, challenger=None):
+        if self.get_balance(key) >= DEPOSIT and (
+            not challenger or self.get_balance(challenger) >= BOND
+        ):
+            self.send(OPERATOR, commands.FundPool(MAX_REWARD))
+            self.submit_turn(key, turn_id := self.start_turn(key))
+            self.report_gate(turn_id, GateDecision.ACCEPT if challenger else GateDecision.REJECT)
+            if challenger:
+                self.report_challenge(self.start_challenge(turn_id, challenger), is_upheld=True)
+
+    def _start_window(self):
+        self.send(OPERATOR, commands.FundPool(MAX_REWARD))
+        self.report_audit(turn_id := self.complete_turn(self.add_account()))
+        return turn_id
+
+    def export_batch(self, number=None, paid_payments=None):
         totals, network_id = WithdrawalTotals(OPERATOR), self.state.network_id
         system = self.payment_system
         for entry in self.entries:
             totals.add_entry(entry)
-        paid_payments = load_payments(network_id, [system.directory])
+        paid_payments = paid_payments or load_payments(network_id, [system.directory])
         return compute_batch(network_id, number or system.next_number, totals, paid_payments)
 
     def pay_batch(self):
@@ -180,3 +212,116 @@ def test_random_histories_pay_every_voucher_exactly_once(driver, seed):
     assert system.paid_totals.total() == sum(amounts)
     assert system.paid_totals[THIRD.public_key] == sum(amounts[6:])
     assert driver.export_batch().payments == []
+
+
+def create_fee_entry(driver, is_refunded):
+    """Return an entry, which only the payout export reads."""
+    fee = events.TurnClosed(99, Outcome.ABANDONED, "withdrawn", 0, 0, DEPOSIT, reasons=())
+    fee_events = [events.TurnAssigned(99, FIRST.public_key, 0, "0" * 64, DEPOSIT, 0), fee]
+    fee_events += [events.FeeRefunded(99, DEPOSIT, reasons=())] * is_refunded
+    return forge_entry(driver.entries[-1], events=fee_events)
+
+
+@pytest.mark.parametrize("is_refunded", [False, True])
+def test_fee_of_an_earlier_release_uses_up_a_voucher_unless_it_is_refunded(driver, is_refunded):
+    driver.redeem_voucher(FIRST, DEPOSIT)
+    driver.redeem_voucher(FIRST, DEPOSIT)
+    driver.withdraw_credits(FIRST, DEPOSIT * (1 + is_refunded))
+    driver.entries.insert(-1, create_fee_entry(driver, is_refunded))
+    (payment,) = driver.export_batch().payments
+    serials = list(driver.state.redeemed_serials)
+    assert payment.vouchers == dict.fromkeys(serials if is_refunded else serials[1:], DEPOSIT)
+
+
+@pytest.mark.parametrize(("method", "amount"), [("lose_bond", BOND), ("forfeit_deposit", DEPOSIT)])
+def test_voucher_is_paid_once_after_its_payee_lost_an_earlier_one(driver, method, amount):
+    driver.redeem_voucher(FIRST, amount)
+    getattr(driver, method)(FIRST)
+    entry_count = len(driver.entries)
+    driver.redeem_token(FIRST, token := driver.create_voucher(amount))
+    driver.withdraw_credits(FIRST, amount)
+    assert driver.pay_batch() == [amount, 0, 0]
+    driver.roll_back_ledger(entry_count)
+    driver.redeem_token(SECOND, token)
+    driver.withdraw_credits(SECOND, amount)
+    assert driver.pay_batch() == [0, 0, 0]
+
+
+@pytest.mark.parametrize(("paid_amount", "expected_award"), [(0, 200), (4900, 100), (5000, 0)])
+def test_award_from_a_paid_voucher_is_not_paid_again(driver, paid_amount, expected_award):
+    token = lose_paid_voucher(driver, paid_amount) if paid_amount else driver.create_voucher(5000)
+    driver.redeem_token(SECOND, token)
+    driver.redeem_voucher(THIRD, BOND)
+    driver.forfeit_deposit(SECOND, THIRD)
+    driver.withdraw_credits(THIRD, BOND + DEPOSIT // 2)
+    assert driver.pay_batch() == [0, 0, BOND + expected_award]
+    assert driver.export_batch().payments == []
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_random_histories_with_losses_pay_no_voucher_twice(driver, seed):
+    generator, system = random.Random(seed), driver.payment_system
+    tokens = [driver.create_voucher(500) for _ in range(8)]
+    actions = ["redeem", "withdraw", "pay", "restore", "bond", "forfeit", "award"]
+    has_restored = False
+    for action in generator.choices(actions, [4, 5, 3, seed % 4, 1, 1, 2], k=60):
+        key, other_key = generator.sample(CONTRIBUTORS, 2)
+        if action == "redeem":
+            driver.redeem_token(key, generator.choice(tokens))
+        elif action == "withdraw":
+            driver.withdraw_credits(key, generator.randint(1, 400))
+        elif action == "restore":  # To an entry without a turn or a challenge in progress.
+            redemptions = [get_events(entry, events.VoucherRedeemed) for entry in driver.entries]
+            counts = [index + 1 for index, items in enumerate(redemptions) if items]
+            driver.roll_back_ledger(generator.choice([1, *counts]))
+            has_restored = True
+        elif action == "bond":
+            driver.lose_bond(key)
+        elif action == "pay":
+            system.pay_rows(payments := driver.export_batch().payments)
+            assert all(sum(item.vouchers.values()) == item.amount for item in payments)
+            assert has_restored or system.paid_totals == sum_by_account(driver.state.withdrawals)
+        else:
+            driver.forfeit_deposit(key, other_key if action == "award" else None)
+    for token in tokens:
+        driver.redeem_token(FIRST, token)
+    for key in CONTRIBUTORS:
+        driver.withdraw_credits(key, driver.get_balance(key) or 1)
+    driver.pay_batch()
+    withdrawn = driver.get_books().withdrawn
+    assert withdrawn <= system.paid_totals.total() <= 500 * len(tokens)
+    assert driver.export_batch().payments == []
+
+
+def test_row_of_format_2_that_ignored_a_forfeit_costs_the_challenger_nothing(driver):
+    driver.redeem_voucher(FIRST, 1000)
+    driver.redeem_voucher(THIRD, BOND)
+    driver.forfeit_deposit(FIRST, THIRD)
+    driver.redeem_voucher(FIRST, DEPOSIT)
+    driver.withdraw_credits(FIRST, 1000)
+    driver.withdraw_credits(THIRD, BOND + DEPOSIT // 2)
+    vouchers = {next(iter(driver.state.redeemed_serials)): 1000}
+    row = Payment(1, "pay-01", FIRST.public_key, 1000, "payee", vouchers, format_version=2)
+    payments = driver.export_batch(2, [row]).payments
+    assert sum_by_account(payments) == {THIRD.public_key: BOND + DEPOSIT // 2}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F1135: format 1 names no voucher")
+def test_voucher_that_format_1_paid_is_not_paid_again(driver):
+    row = Payment(1, "pay-01", FIRST.public_key, 5000, "payee", {}, format_version=1)
+    driver.redeem_voucher(SECOND, 5000)  # The restore has lost the redemption by FIRST.
+    driver.withdraw_credits(SECOND, 5000)
+    assert driver.export_batch(2, [row]).payments == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F1135: a restore refills the pool")
+def test_pool_is_not_paid_out_twice(driver):
+    driver.send(OPERATOR, commands.FundPool(MAX_REWARD))
+    for key in (FIRST, SECOND):
+        driver.roll_back_ledger(2)
+        driver.redeem_voucher(key, DEPOSIT, is_sponsored=True)
+        driver.report_audit(driver.complete_turn(key))
+        driver.advance_time(WINDOW_MS)
+        driver.withdraw_credits(key, MAX_REWARD)
+        driver.pay_batch()
+    assert driver.payment_system.paid_totals.total() <= MAX_REWARD

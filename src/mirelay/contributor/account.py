@@ -23,6 +23,7 @@ from mirelay.protocol.pay import PayOutlook
 from mirelay.protocol.payout_references import require_valid_reference, seal_reference
 from mirelay.protocol.receipts import Statement, TurnReceipt
 from mirelay.protocol.records import Evaluation, Withdrawal
+from mirelay.protocol.signing import Purpose, SigningKey
 from mirelay.protocol.stalls import Stall
 from mirelay.protocol.tokens import Invite
 from mirelay.protocol.types import Message
@@ -171,6 +172,8 @@ async def withdraw_credits(
         pending = PendingRequest(directory, "withdrawal", _PendingWithdrawal, is_match)
         if pending.content is not None:
             request = pending.content.request
+            if pending.content.payout_reference is None:
+                request = await _seal_unsent_request(client, key, request)
             if should_leave_queue:
                 await leave_queue(directory)
         else:
@@ -186,14 +189,33 @@ async def withdraw_credits(
                     )
                 await leave_queue(directory)
             resolved_amount = amount or await _fetch_withdrawable_amount(directory)
-            operator_key = (await client.get_genesis()).operator_key
-            sealed_reference = seal_reference(operator_key, key.public_key, payout_reference)
-            request = WithdrawCredits(resolved_amount, sealed_reference)
+            request = await _create_request(client, key, resolved_amount, payout_reference)
         with pending.retain_content(_PendingWithdrawal(request, amount, payout_reference)):
             index = (await client.submit_request(key, request)).ledger_index
             withdrawal = Withdrawal(key.public_key, request.amount, payout_reference, index)
             report_result(withdrawal, pending.content is not None)
         return withdrawal
+
+
+async def _create_request(
+    client: NetworkClient, key: SigningKey, amount: int, reference: str
+) -> WithdrawCredits:
+    operator_key = (await client.get_genesis()).operator_key
+    return WithdrawCredits(amount, seal_reference(operator_key, key.public_key, reference))
+
+
+async def _seal_unsent_request(
+    client: NetworkClient, key: SigningKey, request: WithdrawCredits
+) -> WithdrawCredits:
+    """Replace a request with a plaintext reference, unless the ledger already has its outcome."""
+    await confirm_current_view(client, DEFAULT_TIMEOUT_S)
+    try:
+        await client.get_receipt(key.sign(client.network_id, Purpose.REQUEST, request).compute_id())
+    except RequestError as error:
+        if error.code is not ErrorCode.NOT_FOUND:
+            raise
+        return await _create_request(client, key, request.amount, request.payout_reference)
+    return request
 
 
 async def _fetch_withdrawable_amount(directory: StateDirectory) -> int:

@@ -121,19 +121,21 @@ def is_special_file(path: Path) -> bool:
 
 
 @contextmanager
-def open_output(path: Path) -> Iterator[BinaryIO]:
-    """Open a path that a user chose. A link, a pipe, a device and a file's mode are kept."""
+def open_output(path: Path, *, is_private: bool = False) -> Iterator[BinaryIO]:
+    """Open a path that a user chose. A link, a pipe, a device and a public file's mode are kept."""
     if is_special_file(path):
         with attribute_full_disk(path), path.open("wb") as stream:
             yield stream
     else:
         mode = stat.S_IMODE(path.stat().st_mode) if path.exists() else 0o644
-        with open_atomically(Path(os.path.realpath(path)), mode=mode) as file:
+        with open_atomically(
+            Path(os.path.realpath(path)), mode=0o600 if is_private else mode
+        ) as file:
             yield file
 
 
-def write_output(path: Path, data: bytes) -> None:
-    with open_output(path) as file:
+def write_output(path: Path, data: bytes, *, is_private: bool = False) -> None:
+    with open_output(path, is_private=is_private) as file:
         file.write(data)
 
 

@@ -87,7 +87,7 @@ async def fund_pool(operator: Operator, amount: int | None, reference: str | Non
     "paid_paths",
     type=click.Path(exists=True, path_type=Path),
     multiple=True,
-    help="A file with rows that your payment system has paid, or a directory of such files. "
+    help="An earlier batch with the amounts that were paid, or a directory of such files. "
     "Repeat the option until it covers every earlier batch.",
 )
 async def write_payouts(
@@ -108,7 +108,7 @@ async def write_payouts(
         )
     lines = [f"Nothing is due, so batch {number} does not exist yet."]
     if export.payments:
-        write_output(output, content)
+        write_output(output, content, is_private=True)
         count, total = len(export.payments), sum(payment.amount for payment in export.payments)
         lines = [f"Wrote batch {number} to {output}: {count:,} payments, {total:,} credits."]
     lines += [

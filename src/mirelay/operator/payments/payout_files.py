@@ -2,22 +2,25 @@
 
 import csv
 import io
+import itertools
 import re
-from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
+from typing import NamedTuple
 from urllib.parse import quote, unquote
 
 import msgspec
 from blake3 import blake3
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 _COLUMNS = ("format_version", "batch", "payment_id", "account_id", "amount", "payout_reference")
-_FORMAT_2_COLUMNS = ("vouchers", "checksum")
+_LATER_COLUMNS = ("vouchers", "row", "checksum")  # Format 2 lacks `row`, and format 1 all three.
 # Spreadsheets detect UTF-8 only by its byte order mark.
 _ENCODING = "utf-8-sig"
-# A spreadsheet saves with the delimiter of its locale.
-_DELIMITER_PATTERN = re.compile(r'(?:payment|account)[_ ]id[" ]*([,;\t])', re.IGNORECASE)
+_DELIMITERS = ",;\t"  # A spreadsheet saves with that of its locale.
+_PAYMENT_ID_PATTERN = re.compile(r"\bpay-[0-9a-f]{2}")
+_ROW_PATTERN = re.compile(r"(\d{1,9}) of (\d{1,9})")
 # Three digits after a separator are excluded, because "1.000" is 1000 in some locales.
 _NUMBER_PATTERN = re.compile(r"(\d{1,20})([.,]00?)?")
 _MAX_CELL_LENGTH = 1 << 30  # The `vouchers` of one payment can exceed the default of `csv`.
@@ -34,6 +37,13 @@ class Payment(msgspec.Struct, frozen=True):
     amount: int
     payout_reference: str
     vouchers: dict[str, int]  # By serial: the part of `amount` that the voucher funded.
+    format_version: int = FORMAT_VERSION
+
+
+class _Row(NamedTuple):
+    batch: int
+    position: tuple[int, int] | None  # Its number and its batch's row count, from format 3 on.
+    payment: Payment | None  # None if it only states that a deleted row was not paid.
 
 
 def take_credits(amounts: Counter[str], max_total: int) -> Counter[str]:
@@ -49,22 +59,24 @@ def take_credits(amounts: Counter[str], max_total: int) -> Counter[str]:
     return taken
 
 
-def encode_payments(network_id: str, payments: Iterable[Payment]) -> bytes:
+def encode_payments(network_id: str, payments: Sequence[Payment]) -> bytes:
     text = io.StringIO()
     writer = csv.writer(text)
-    writer.writerow(_COLUMNS + _FORMAT_2_COLUMNS)
-    for payment in payments:
+    writer.writerow(_COLUMNS + _LATER_COLUMNS)
+    for number, payment in enumerate(payments, 1):
         identity = (payment.batch, payment.payment_id, payment.account_id)
         vouchers = " ".join(f"{serial}:{amount}" for serial, amount in payment.vouchers.items())
         texts = map(_escape_text, (payment.payout_reference, vouchers))
-        checksum = _compute_checksum(network_id, *identity, vouchers)
-        writer.writerow((FORMAT_VERSION, *identity, payment.amount, *texts, checksum))
+        checksum = _compute_checksum(network_id, *identity, vouchers, number, len(payments))
+        row = f"{number} of {len(payments)}"
+        writer.writerow((FORMAT_VERSION, *identity, payment.amount, *texts, row, checksum))
     return text.getvalue().encode(_ENCODING)
 
 
 def load_payments(network_id: str, paths: Iterable[Path]) -> list[Payment]:
     """Read files, and the files in directories. A row that several files share counts once."""
     payments: dict[str, tuple[Path, Payment]] = {}
+    all_rows: list[_Row] = []
     for path in dict.fromkeys(file for item in paths for file in _list_files(item)):
         try:
             rows = list(_parse_rows(network_id, path.read_text(encoding=_ENCODING)))
@@ -72,7 +84,8 @@ def load_payments(network_id: str, paths: Iterable[Path]) -> list[Payment]:
             raise PayoutError(f"{path} is not UTF-8 text. Save it as CSV in UTF-8.") from error
         except (ValueError, csv.Error) as error:
             raise PayoutError(f"{path} is not a valid payout file: {error}.") from error
-        for payment in rows:
+        all_rows += rows
+        for payment in (row.payment for row in rows if row.payment):
             other_path, other = payments.get(payment.payment_id, (None, payment))
             if other_path == path or other != payment:
                 raise PayoutError(
@@ -82,7 +95,23 @@ def load_payments(network_id: str, paths: Iterable[Path]) -> list[Payment]:
                     "amount that was paid under that payment_id."
                 )
             payments[payment.payment_id] = path, payment
+    _require_every_row(all_rows)
     return [payment for _, payment in payments.values()]
+
+
+def _require_every_row(rows: Iterable[_Row]) -> None:
+    """A row that is absent by accident would be paid again."""
+    numbers: dict[tuple[int, int], set[int]] = defaultdict(set)
+    for batch, position, _ in rows:
+        if position is not None:
+            numbers[batch, position[1]].add(position[0])
+    for (batch, row_count), present in numbers.items():
+        if (number := next(i for i in itertools.count(1) if i not in present)) <= row_count:
+            raise PayoutError(
+                f"No --paid-file has row {number} of {row_count} of batch {batch}. Pass the file "
+                "that has it. If you deleted it because it was not paid, add a row with only "
+                f"batch={batch}, row='{number} of {row_count}' and amount=0."
+            )
 
 
 def _list_files(path: Path) -> list[Path]:
@@ -106,42 +135,62 @@ def _compute_checksum(*values: str | int) -> str:
     return "sum-" + blake3(msgspec.json.encode(values)).hexdigest(8)
 
 
-def _parse_rows(network_id: str, text: str) -> Iterator[Payment]:
+def _normalize_names(cells: list[str]) -> list[str]:
+    return ["_".join(cell.lstrip("\ufeff").lower().split()) for cell in cells]
+
+
+def _is_header(names: list[str]) -> bool:
+    return len(set(_COLUMNS).intersection(names)) > 1  # One can be a `payout_reference`.
+
+
+def _find_delimiter(text: str) -> str:
+    for line, delimiter in itertools.product(text.split("\n"), _DELIMITERS):
+        cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
+        if _is_header(_normalize_names(cells)):
+            return delimiter
+    raise ValueError(
+        f"it has no header with the separate columns {', '.join(_COLUMNS)}. If a spreadsheet "
+        "shows it as one column, split that at the commas, and save it again"
+    )
+
+
+def _parse_rows(network_id: str, text: str) -> Iterator[_Row]:
     """A title may precede the header, and concatenated files repeat the header."""
-    match = _DELIMITER_PATTERN.search(text)
-    if match is None:
-        raise ValueError(f"it has no header with the columns {', '.join(_COLUMNS)}")
     csv.field_size_limit(_MAX_CELL_LENGTH)
-    reader = csv.reader(io.StringIO(text), delimiter=match[1], skipinitialspace=True, strict=True)
+    delimiter = _find_delimiter(text)
+    reader = csv.reader(io.StringIO(text), delimiter=delimiter, skipinitialspace=True, strict=True)
     header: list[str] = []
     for row in reader:
-        names = ["_".join(cell.lstrip("\ufeff").lower().split()) for cell in row]
-        if len(set(_COLUMNS).intersection(names)) > 1:  # One can be a `payout_reference`.
+        if _is_header(names := _normalize_names(row)):
             if invalid_columns := [name for name in _COLUMNS if names.count(name) != 1]:
                 raise ValueError(f"its header lacks or repeats {', '.join(invalid_columns)}")
             header = names
-        elif any(names) if header else any(name.startswith("pay-") for name in names):
+        elif any(names) if header else _PAYMENT_ID_PATTERN.search(" ".join(row).lower()):
             try:
-                yield _parse_payment(network_id, dict(zip(header, row, strict=False)))
+                yield _parse_row(network_id, dict(zip(header, row, strict=False)))
             except KeyError as error:
                 raise ValueError(f"line {reader.line_num} lacks the column {error}") from error
             except ValueError as error:
                 raise ValueError(f"line {reader.line_num} has {error}") from error
 
 
-def _parse_payment(network_id: str, cells: dict[str, str]) -> Payment:
-    version, batch, amount = (
-        _parse_integer(name, cells[name]) for name in ("format_version", "batch", "amount")
-    )
+def _parse_row(network_id: str, cells: dict[str, str]) -> _Row:
+    batch, amount = (_parse_integer(name, cells[name]) for name in ("batch", "amount"))
     payment_id, account_id = (cells[name].strip().lower() for name in ("payment_id", "account_id"))
-    vouchers: Counter[str] = Counter()
-    if version == FORMAT_VERSION:
+    if not (amount or payment_id):
+        return _Row(batch, _parse_position(cells["row"]), None)
+    version = _parse_integer("format_version", cells["format_version"])
+    vouchers, position = Counter[str](), None
+    if version in (2, FORMAT_VERSION):
         text = cells["vouchers"].strip().removeprefix("'")
-        checksum = _compute_checksum(network_id, batch, payment_id, account_id, text)
+        position = _parse_position(cells["row"]) if version == FORMAT_VERSION else None
+        checksum = _compute_checksum(
+            network_id, batch, payment_id, account_id, text, *position or ()
+        )
         if cells["checksum"].strip().lower() != checksum:
             raise ValueError(
                 "a wrong checksum: it is from another network, or its batch, payment_id, "
-                "account_id or vouchers was changed"
+                "account_id, vouchers or row was changed"
             )
         for serial, _, share in (item.partition(":") for item in text.split()):
             vouchers[serial] = int(share)
@@ -150,7 +199,14 @@ def _parse_payment(network_id: str, cells: dict[str, str]) -> Payment:
     # Not stripped: whitespace can be part of a `payout_reference`.
     reference = unquote(cells["payout_reference"].removeprefix("'"))
     funding = dict(take_credits(vouchers, amount))  # `amount` is lower after a partial payment.
-    return Payment(batch, payment_id, account_id, amount, reference, funding)
+    payment = Payment(batch, payment_id, account_id, amount, reference, funding, version)
+    return _Row(batch, position, payment)
+
+
+def _parse_position(text: str) -> tuple[int, int]:
+    if match := _ROW_PATTERN.fullmatch(" ".join(text.lower().split()).strip("'")):
+        return int(match[1]), int(match[2])
+    raise ValueError(f"row={text!r}, expected a value such as '2 of 3'")
 
 
 def _parse_integer(column: str, text: str) -> int:

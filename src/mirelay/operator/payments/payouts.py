@@ -1,8 +1,9 @@
 """What the operator owes: each account's withdrawals, minus the payments that are charged to it.
 
-A payment names the vouchers that funded it. That part is charged to the account that has redeemed
-the voucher in the current ledger, and the rest to the payee. Nothing is stored in the ledger or in
-the operator directory, because a restore can roll back both (journal/payout-export.md).
+A payment names the vouchers that funded it. That part is charged to the accounts that hold
+the voucher's credits in the current ledger, and the rest to the payee. Nothing is stored in the
+ledger or in the operator directory, because a restore can roll back both
+(journal/payout-export.md).
 """
 
 import itertools
@@ -15,6 +16,7 @@ from blake3 import blake3
 
 from mirelay.operator.administration import Operator
 from mirelay.operator.payments.payout_files import Payment, PayoutError, load_payments, take_credits
+from mirelay.operator.payments.voucher_flows import VoucherFlows
 from mirelay.protocol import events
 from mirelay.protocol.entries import GENESIS_INDEX, LedgerEntry
 from mirelay.protocol.payout_references import ReferenceReader
@@ -34,31 +36,23 @@ class WithdrawalTotals:
 
     def __init__(self, operator_key: SigningKey) -> None:
         self._reader = ReferenceReader(operator_key)
-        # These two are keyed by account id, and then by payout reference or by voucher serial.
-        self.by_reference: dict[str, Counter[str]] = defaultdict(Counter)
-        self.by_voucher: dict[str, Counter[str]] = defaultdict(Counter)
-        self.redeemer_ids: dict[str, str] = {}  # By serial, except for sponsored vouchers.
+        self.by_reference: dict[str, Counter[str]] = defaultdict(Counter)  # By account id first.
+        self.vouchers = VoucherFlows()
         # Releases up to 0.3.0 recorded their batches in the ledger.
         self.recorded_batch_count = 0
         self.recorded_withdrawal_count = 0
         self.withdrawals: list[tuple[str, str, int]] = []  # Account id, reference and amount.
-        self._unused_vouchers: dict[str, Counter[str]] = defaultdict(Counter)
 
     def add_entry(self, entry: LedgerEntry) -> None:
-        for event, next_event in itertools.pairwise((*entry.events, None)):
-            match event, next_event:
-                case events.VoucherRedeemed(account_id, serial), events.Transfer() as funding:
-                    if funding.destination == account_id:
-                        self.redeemer_ids[serial] = account_id
-                        self._unused_vouchers[account_id][serial] = funding.amount
-                case events.CreditsWithdrawn(account_id, amount, text), _:
+        for event, next_event in itertools.zip_longest(entry.events, entry.events[1:]):
+            self.vouchers.add_event(event, next_event)
+            match event:
+                case events.CreditsWithdrawn(account_id, amount, text):
                     reference = self._reader.open_reference(account_id, text)
                     self.withdrawals.append((account_id, reference, amount))
                     references = self.by_reference[account_id]
                     references[reference] = references.pop(reference, 0) + amount
-                    vouchers = take_credits(self._unused_vouchers[account_id], amount)
-                    self.by_voucher[account_id].update(vouchers)
-                case events.PayoutsRecorded(batch), _:
+                case events.PayoutsRecorded(batch):
                     self.recorded_batch_count = batch.number
                     self.recorded_withdrawal_count = batch.withdrawal_count
 
@@ -92,16 +86,16 @@ def compute_batch(
 ) -> PayoutExport:
     _require_next_number(number, totals, paid_payments)
     unlisted_amounts = _compute_unlisted_amounts(totals, paid_payments)
-    charges = _compute_charges(totals, paid_payments) + unlisted_amounts
+    voucher_charges = totals.vouchers.compute_charges(paid_payments)
+    charges = _sum_charges(voucher_charges, paid_payments) + unlisted_amounts
     paid_ids = {payment.payment_id for payment in paid_payments}
     paid_by_reference = _sum_by_reference(network_id, totals, paid_payments)
     withdrawn = Counter({key: amounts.total() for key, amounts in totals.by_reference.items()})
-    paid_by_voucher: Counter[str] = Counter()
-    for payment in paid_payments:
-        paid_by_voucher.update(payment.vouchers)
     payments = []
     for account_id, due_amount in sorted((withdrawn - charges).items()):
-        vouchers = _subtract_paid(totals.by_voucher[account_id], paid_by_voucher)
+        vouchers = _subtract_paid(
+            totals.vouchers.withdrawn[account_id], voucher_charges[account_id]
+        )
         references = totals.by_reference[account_id]
         shares = take_credits(_subtract_paid(references, paid_by_reference[account_id]), due_amount)
         # More is due if a payment to one of the references is now charged to another account.
@@ -139,13 +133,13 @@ def _require_next_number(
         )
 
 
-def _compute_charges(totals: WithdrawalTotals, paid_payments: Sequence[Payment]) -> Counter[str]:
+def _sum_charges(
+    voucher_charges: dict[str, Counter[str]], paid_payments: Sequence[Payment]
+) -> Counter[str]:
     """Charge each paid credit to exactly one account."""
-    charges: Counter[str] = Counter()
+    charges = Counter({key: amounts.total() for key, amounts in voucher_charges.items()})
     for payment in paid_payments:
         charges[payment.account_id] += payment.amount - sum(payment.vouchers.values())
-        for serial, amount in payment.vouchers.items():
-            charges[totals.redeemer_ids.get(serial, payment.account_id)] += amount
     return charges
 
 

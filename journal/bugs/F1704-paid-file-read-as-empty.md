@@ -1,0 +1,19 @@
+# F1704: paid rows that the export did not see were paid again
+
+**Found by** an independent, model-run test of backups.
+
+**Symptom.** A spreadsheet saved one part of a batch as a single quoted column. The export read it as empty, and listed its rows again. A row that was
+deleted by accident had the same effect.
+
+**Cause.** A pattern found the delimiter inside the quoted header, no row then parsed as the header, and every line was skipped as a title. In format
+2, an absent row meant an unpaid one.
+
+**Fix.** The delimiter is the one with which a line parses as the header, and a file without one is refused. So is a skipped line that contains a
+payment id. Format 3 numbers each row, as in `2 of 3`, under its checksum, and a batch that lacks a row is refused. An unpaid row gets the amount 0. A
+row that was deleted by habit can be replaced by one with only its batch, its number and 0.
+
+**Cost.** A new format, and another step 3 in the manual: programs that delete unpaid rows must set them to 0. A row with the amount 0 is due again
+under a new `payment_id`, so one that may still be paid must keep its amount. Forgetting the whole last batch is still caught only by the output file
+and the idempotency key.
+
+**Test.** `tests/operator/test_payout_files.py`.
