@@ -9,7 +9,8 @@ import sys
 import click
 import pytest
 
-from mirelay.cli.data_selection import confirm_selection, store_patterns
+from mirelay.cli.data_selection import confirm_selection
+from mirelay.contributor.decision_contents import refresh_selection
 from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.state import StateDirectory
 from mirelay.contributor.trainer import Trainer
@@ -51,7 +52,8 @@ def write_text(directory):
 
 
 def load_directory_names(state, root):
-    selection = confirm_selection(state, TEXT_TASK, root)
+    confirm_selection(state, TEXT_TASK, root)
+    selection = refresh_selection(state, TEXT_TASK, root)
     dataset = Trainer(TEXT_TASK, None, root, selection=selection).dataset
     return {bytes(row).decode().strip() for row in dataset.get_byte_sequences(slice(None))}
 
@@ -59,18 +61,18 @@ def load_directory_names(state, root):
 @pytest.mark.parametrize("pattern", ["Letters/", "./letters", "data/letters", "{root}/letters"])
 def test_exclusion_is_stored_until_a_reset(state, root, monkeypatch, pattern):
     monkeypatch.chdir(root.parent)
-    store_patterns(state, TEXT_TASK, root, [], [pattern.format(root=root)], False)
-    store_patterns(state, TEXT_TASK, root, ["*"], [], False)
+    confirm_selection(state, TEXT_TASK, root, [], [pattern.format(root=root)], False)
+    confirm_selection(state, TEXT_TASK, root, ["*"], [], False)
     assert load_directory_names(state, root) == {"essays"}
-    store_patterns(state, TEXT_TASK, root, [], [], True)
+    confirm_selection(state, TEXT_TASK, root, [], [], True)
     assert load_directory_names(state, root) == {"essays", "letters"}
 
 
 def test_ineffective_exclusion_is_refused(state, root):
     with pytest.raises(click.UsageError, match="'leters' matches no path"):
-        store_patterns(state, TEXT_TASK, root, [], ["leters"], False)
+        confirm_selection(state, TEXT_TASK, root, [], ["leters"], False)
     with pytest.raises(click.UsageError, match="may read all"):
-        store_patterns(state, TaskSpecification("custom", "{}", "", ""), root, [], ["*"], False)
+        confirm_selection(state, TaskSpecification("custom", "{}", "", ""), root, [], ["*"], False)
 
 
 def test_declined_directories_stay_skipped(state, root, monkeypatch):

@@ -1,5 +1,6 @@
 """`mirelay review`: its decisions, its server and its page."""
 
+import asyncio
 import shutil
 
 import aiohttp
@@ -163,3 +164,36 @@ async def test_page_labels_and_excludes_by_keyboard(tmp_path, page):
     await expect(page.get_by_role("alert")).to_contain_text("has stopped")
     assert all(item.startswith(url) for item in urls)
     assert load_labels(tmp_path) == [0, 1, 1]
+
+
+async def test_page_saves_or_refuses_each_key_pressed_during_a_save(tmp_path, page):
+    write_photos(tmp_path / "data/camera", range(7))
+    session, is_released = await start_session(tmp_path), asyncio.Event()
+
+    async def delay_request(route):
+        await is_released.wait()
+        await route.continue_()
+
+    await page.route("**/decisions", delay_request)
+    async with serve_review(session) as url:
+        await page.goto(url)
+        await expect(page.locator(".item")).to_have_count(7)
+        (tmp_path / "data/camera/4.jpg").unlink()
+        exclude, label = (" ", "x"), (" ", "l", "d", "Enter")
+        for key in ("ArrowRight", *exclude, *label, *exclude, *label, *label, *exclude, " "):
+            await page.keyboard.press(key)
+        await expect(page.get_by_role("status")).to_contain_text("Saving")
+        is_released.set()
+        await expect(page.get_by_role("button", name="Excluded 3")).to_be_visible()
+        await expect(page.get_by_role("alert")).to_contain_text("Not saved for camera/4.jpg")
+        await expect(page.get_by_label("camera/6.jpg")).to_be_checked()
+    assert sorted(list_keys(session, "excluded")) == [f"camera/{seed}.jpg" for seed in (0, 2, 5)]
+    assert load_labels(tmp_path) == [1, 1]
+
+
+async def test_new_files_appear_without_a_decision(tmp_path):
+    write_photos(tmp_path / "data/cat", [0])
+    session = await start_session(tmp_path)
+    async with run_in_background(session.reload_after_decisions()):
+        write_photos(tmp_path / "data/camera", [1])
+        await wait_for_condition(lambda: list_keys(session, "unlabelled"))

@@ -127,6 +127,7 @@ def test_contribute_ends_after_a_signal_that_its_stage_outlasts(tmp_path, monkey
     replace_method("take_turns")
     for name in ("__init__", "prepare_data", "verify_data"):
         monkeypatch.setattr(Session, name, lambda *_: None)
+    monkeypatch.setattr("mirelay.cli.data_selection.confirm_selection", lambda *_: None)
     monkeypatch.setattr(StateDirectory, "lock_device", lambda _: contextlib.nullcontext())
     result = run_mirelay("contribute", tmp_path, "--directory", tmp_path)
     assert (result.exit_code, calls.index(method_name)) == (128 + signal.SIGTERM, len(calls) - 1)

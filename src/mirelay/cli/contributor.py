@@ -29,13 +29,13 @@ def check(
     Nothing is submitted, and no voucher or deposit is needed. The exit code is 1 if they will not.
     """
     from mirelay.cli.check_text import format_report
-    from mirelay.cli.data_selection import store_patterns
+    from mirelay.cli.data_selection import confirm_selection
     from mirelay.cli.sessions import Session, create_limits
 
     with directory.lock_device() as device:
         session = Session(device, data, task, create_limits(**limits))
         specification = run_command(session.verify_check(), is_final=False)
-        store_patterns(directory, specification, data, include, exclude, reset_selection)
+        confirm_selection(directory, specification, data, include, exclude, reset_selection)
         session.prepare_data(specification)
         report = run_command(session.run_check())
     print_result(report, as_json, format_report(report))
@@ -66,14 +66,16 @@ def contribute(
     DATA never leaves this machine. Ctrl-C keeps the ticket and the downloads. With --json, each
     receipt is one line.
     """
-    from mirelay.cli.data_selection import store_patterns
+    from mirelay.cli.data_selection import confirm_selection
     from mirelay.cli.sessions import Session, create_limits
 
     with directory.lock_device() as device:
         Session(device, data, task, create_limits(**limits)).run_contribution(
             1 if once else None,
             max_deposit,
-            lambda task: store_patterns(directory, task, data, include, exclude, reset_selection),
+            lambda task: confirm_selection(
+                directory, task, data, include, exclude, reset_selection
+            ),
             allow_battery=allow_battery,
             as_json=as_json,
         )

@@ -11,69 +11,113 @@ from msgspec.structs import replace
 
 from mirelay.cli.indexing import format_path
 from mirelay.contributor.data_stamps import has_example_stamps, list_data_files
-from mirelay.contributor.selections import load_selection, save_selection
+from mirelay.contributor.decision_contents import store_origin
+from mirelay.contributor.selections import (
+    DecisionRecord,
+    combine_records,
+    get_record_key,
+    load_records,
+    load_selection,
+    save_selection,
+    update_record,
+)
 from mirelay.contributor.state import StateDirectory
 from mirelay.protocol.network import TaskSpecification
 from mirelay.tasks.data.selection import DataSelection, get_parent_path, matches_any_pattern
 from mirelay.tasks.photos.scanning import scan_directory
 
 
-def store_patterns(
-    directory: StateDirectory,
-    task: TaskSpecification,
-    data_path: Path,
-    include: Sequence[str],
-    exclude: Sequence[str],
-    is_reset: bool,
-) -> None:
-    """Add to the stored patterns, so that a command without `--exclude` exposes nothing."""
-    if not (include or exclude or is_reset):
+def store_exclusions(directory: StateDirectory, data_path: Path, exclude: Sequence[str]) -> None:
+    """They apply at once, also to a running turn. No later error or interruption revokes them."""
+    if not (exclude and data_path.is_dir()):
         return
-    if not _is_selectable(task, data_path):
-        raise click.UsageError(
-            "--include, --exclude and --reset-selection need a directory as DATA, and a built-in "
-            f"photo or text task. The task {task.name!r} may read all of {data_path}."
-        )
-    selection = DataSelection() if is_reset else load_selection(directory, data_path)
-    selection = replace(
-        selection,
-        include_patterns=_add_patterns(selection.include_patterns, include, data_path),
-        exclude_patterns=_add_patterns(selection.exclude_patterns, exclude, data_path),
+    patterns = _parse_patterns(
+        load_selection(directory, data_path).exclude_patterns, exclude, data_path
     )
-    save_selection(directory, data_path, selection)
+
+    def add_patterns(record: DecisionRecord) -> DecisionRecord:
+        combined = record.selection.exclude_patterns | patterns
+        return record._replace(selection=replace(record.selection, exclude_patterns=combined))
+
+    update_record(directory, get_record_key(data_path), add_patterns)
 
 
 def confirm_selection(
-    directory: StateDirectory, task: TaskSpecification, data_path: Path
-) -> DataSelection:
-    """On a terminal, ask about the unconfirmed directories. No example is read before that."""
-    selection = load_selection(directory, data_path)
+    directory: StateDirectory,
+    task: TaskSpecification,
+    data_path: Path,
+    include: Sequence[str] = (),
+    exclude: Sequence[str] = (),
+    is_reset: bool = False,
+) -> None:
+    """Add to the stored patterns and, on a terminal, ask about the unconfirmed directories.
+
+    Whatever can select further files is stored only together with the answer.
+    """
+    if not _is_selectable(task, data_path):
+        if include or exclude or is_reset:
+            raise click.UsageError(
+                "--include, --exclude and --reset-selection need a directory as DATA, and a "
+                f"built-in photo or text task. The task {task.name!r} may read all of {data_path}."
+            )
+        return
+    store_exclusions(directory, data_path, exclude)
+    selection = stored = load_selection(directory, data_path)
+    if is_reset:
+        selection = _reset_selection(directory, data_path, exclude)
+    patterns = _parse_patterns(selection.include_patterns, include, data_path)
+    selection = replace(selection, include_patterns=selection.include_patterns | patterns)
+    related = (item.selection.exclude_patterns for item in selection.related_selections)
     for option, patterns in (
         ("--include", selection.include_patterns),
-        ("--exclude", selection.exclude_patterns),
+        ("--exclude", selection.exclude_patterns.union(*related)),
     ):
         for pattern in sorted(patterns):
             click.echo(f"Stored until --reset-selection: {option} {format_path(pattern)}", err=True)
-    if not (_has_terminal() and _is_selectable(task, data_path)):
-        return selection
-    with replace(selection, confirmed_directories=None).activate():
-        file_counts = Counter(
-            get_parent_path(file.path) for file in list_data_files(task, data_path)
+    file_counts = Counter[bytes]()
+    if _has_terminal():
+        with selection.ignore_confirmations().activate():
+            file_counts.update(get_parent_path(f.path) for f in list_data_files(task, data_path))
+        selection = _ask_for_confirmation(selection, data_path, file_counts)
+    if selection != stored or exclude:
+        save_selection(directory, data_path, selection)
+        store_origin(directory, data_path, scan_directory(data_path, ()).files)
+    if file_counts and file_counts.keys().isdisjoint(selection.confirmed_directories or ()):
+        raise click.ClickException(
+            "No directory is confirmed. Shorten the list with --exclude or --include."
         )
+
+
+def _reset_selection(
+    directory: StateDirectory, data_path: Path, exclude: Sequence[str]
+) -> DataSelection:
+    """Return the selection after a reset, without storing it."""
+    records, key = load_records(directory, data_path), get_record_key(data_path)
+    own = records.pop(key, DecisionRecord(DataSelection())).selection
+    related = combine_records(records, data_path).related_selections
+    others = (item.selection.exclude_patterns for item in related)
+    selection = DataSelection(
+        exclude_patterns=_parse_patterns(own.exclude_patterns, exclude, data_path),
+        is_reset=True,
+        dropped_patterns=frozenset[bytes]().union(*others),
+        review=own.review,
+    )
+    return combine_records(records | {key: DecisionRecord(selection)}, data_path)
+
+
+def _ask_for_confirmation(
+    selection: DataSelection, data_path: Path, file_counts: Counter[bytes]
+) -> DataSelection:
     confirmed = selection.confirmed_directories or frozenset()
+    declined = selection.declined_directories
     if new_directories := sorted(file_counts.keys() - confirmed):
         click.echo(f"Unconfirmed directories in {format_path(data_path)}:\n   Files", err=True)
         for path in new_directories:
             click.echo(f"{file_counts[path]:>8,}  {format_path(path or b'.')}", err=True)
         if click.confirm("Train the public model on the files in these directories?", err=True):
             confirmed = confirmed.union(new_directories)
-        selection = replace(selection, confirmed_directories=confirmed)
-        save_selection(directory, data_path, selection)
-        if confirmed.isdisjoint(file_counts):
-            raise click.ClickException(
-                "No directory is confirmed. Shorten the list with --exclude or --include."
-            )
-    return selection
+        declined = declined.union(new_directories) - confirmed
+    return replace(selection, confirmed_directories=confirmed, declined_directories=declined)
 
 
 def _has_terminal() -> bool:
@@ -84,18 +128,18 @@ def _is_selectable(task: TaskSpecification, data_path: Path) -> bool:
     return has_example_stamps(task) and data_path.is_dir()
 
 
-def _add_patterns(stored: frozenset[bytes], texts: Sequence[str], root: Path) -> frozenset[bytes]:
+def _parse_patterns(stored: frozenset[bytes], texts: Sequence[str], root: Path) -> frozenset[bytes]:
     """Refuse a new pattern without a match, because a misspelled exclusion would expose files."""
-    patterns = {_parse_pattern(text, root) for text in texts} - stored
-    if patterns:
+    patterns = frozenset(_parse_pattern(text, root) for text in texts)
+    if patterns - stored:
         files, skipped_paths = scan_directory(root, ())
         paths = [file.path for file in files] + [item.path for item in skipped_paths]
-        for pattern in sorted(patterns):
+        for pattern in sorted(patterns - stored):
             if not any(matches_any_pattern(path, frozenset([pattern])) for path in paths):
                 raise click.UsageError(
                     f"The pattern {os.fsdecode(pattern)!r} matches no path in {format_path(root)}."
                 )
-    return stored | patterns
+    return patterns
 
 
 def _parse_pattern(text: str, root: Path) -> bytes:

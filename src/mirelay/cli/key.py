@@ -82,5 +82,10 @@ def restore_key(file: BinaryIO, directory: StateDirectory, as_json: bool) -> Non
             "A turn on examples that an earlier turn used earns nothing. Contribute new data, "
             f"or copy the old machine's record of them to {directory.used_examples_path}."
         )
+    if not any(directory.path.glob("selection-*.json")):
+        lines.append(
+            "The backup has no exclusions, labels or confirmations. Before you contribute, copy "
+            f"the old machine's selection-*.json and review-*.json to {directory.path}."
+        )
     result = {"account_id": signing_key.public_key, "damaged_key_path": damaged_path}
     print_result(result, as_json, "\n".join(lines))

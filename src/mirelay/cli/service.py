@@ -57,22 +57,30 @@ def install(
     **limits: Any,
 ) -> None:
     """Start the service on DATA, or replace its settings. It needs no administrator rights."""
-    from mirelay.cli.data_selection import store_patterns
+    from mirelay.cli.data_selection import confirm_selection, store_exclusions
     from mirelay.cli.service_process import fetch_turn_ids
     from mirelay.cli.sessions import Session, create_limits
 
     def select_data(specification: TaskSpecification) -> None:
-        store_patterns(directory, specification, data, include, exclude, reset_selection)
+        confirm_selection(directory, specification, data, include, exclude, reset_selection)
+
+    async def fetch_specification() -> TaskSpecification:
+        async with directory.create_client() as client:
+            return (await client.get_genesis()).task
 
     manager = create_manager(directory.path)
     with contextlib.ExitStack() as rollback:
-        if manager.get_definition_path().exists():
+        if is_installed := manager.get_definition_path().exists():
+            # Before the stop, which delivers the running turn if the selection allows that.
+            store_exclusions(directory, data, exclude)
+            select_data(run_command(fetch_specification(), is_final=False))
             manager.uninstall_service()  # It holds the device lock.
-            if not (include or exclude):  # Otherwise it could train on what the user excludes.
-                rollback.callback(manager.install_service)
+            rollback.callback(manager.install_service)
         with directory.lock_device() as device:
             session = Session(device, data, task, create_limits(**limits))
-            session.prepare_contribution(max_deposit, select_data, can_resume_turn=False)
+            session.prepare_contribution(
+                max_deposit, None if is_installed else select_data, can_resume_turn=False
+            )
         turn_ids = run_command(fetch_turn_ids(directory), is_final=False)
         rollback.pop_all()
     settings = service_files.ServiceSettings(

@@ -13,7 +13,6 @@ import msgspec
 from mirelay.cli.activities import CheckActivity, ContributorActivity
 from mirelay.cli.common import run_command
 from mirelay.cli.contributor_text import wrap_text
-from mirelay.cli.data_selection import confirm_selection
 from mirelay.cli.indexing import index_with_progress
 from mirelay.cli.privacy_text import list_privacy_notices
 from mirelay.cli.progress import ActivityDisplay
@@ -28,6 +27,7 @@ from mirelay.contributor.battery import watch_battery
 from mirelay.contributor.check.readiness import ReadinessCheck, ReadinessReport
 from mirelay.contributor.check.resources import measure_available_disk_bytes, require_resources
 from mirelay.contributor.data_check import require_unused_examples
+from mirelay.contributor.decision_contents import refresh_selection
 from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.host import Contributor, NoPendingTurnError
 from mirelay.contributor.requirements import (
@@ -51,6 +51,7 @@ from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import TaskSpecification
 from mirelay.protocol.records import TurnState
 from mirelay.tasks.compute.heap import use_single_arena
+from mirelay.tasks.task import TaskError
 
 _CONFIRMATION_TIMEOUT_S = 1.5
 
@@ -78,19 +79,22 @@ class Session:
         self._display = ActivityDisplay()
         self._agreed_deposit: int | None = None
         self._has_pending_turn = False
+        self._is_training = False  # The pending turn is not submitted yet.
         # They run beside `take_turns`.
         self.watchers: list[Callable[[Contributor], Coroutine[Any, Any, None]]] = []
 
     def prepare_contribution(
         self,
         max_deposit: int | None,
-        select_data: Callable[[TaskSpecification], None],
+        select_data: Callable[[TaskSpecification], None] | None,
         *,
         can_resume_turn: bool,
     ) -> None:
         """An outage is an error only here, at the start."""
         verification = self.verify_contribution(max_deposit, can_resume_turn=can_resume_turn)
-        select_data(task := run_command(verification, is_final=False))
+        task = run_command(verification, is_final=False)
+        if select_data is not None:  # Also before a pending turn, which may train on other DATA.
+            select_data(task)
         self.prepare_data(task, MIN_EXAMPLE_COUNT)
         self.verify_data(task)
 
@@ -98,7 +102,7 @@ class Session:
         self,
         turn_count: int | None,
         max_deposit: int | None,
-        select_data: Callable[[TaskSpecification], None] = lambda task: None,
+        select_data: Callable[[TaskSpecification], None] | None = None,
         **options: bool,
     ) -> None:
         """`options` are those of `take_turns`."""
@@ -149,6 +153,7 @@ class Session:
                 state = (await client.get_turn(account.turn_ids[-1])).state
                 is_pending = state in (TurnState.TRAINING, TurnState.SUBMITTED)
                 self._has_pending_turn = can_resume_turn and is_pending
+                self._is_training = can_resume_turn and state is TurnState.TRAINING
             if not self._has_pending_turn:
                 await require_resources(client, self._device.directory)
                 await UsedExamples(self._device.directory).update_from_lineage(client)
@@ -165,10 +170,13 @@ class Session:
 
     def prepare_data(self, task: TaskSpecification, min_photo_count: int = 0) -> None:
         """Index photos before the wait in the queue, because that can take longer than a call."""
-        if self._has_pending_turn:  # Its lease is running, and the trainer loads the index too.
+        if self._is_training:  # Its lease is running, and the trainer loads the index too.
             return
         options = msgspec.json.decode(task.options_json)
-        with confirm_selection(self._device.directory, task, self._data).activate():
+        with (
+            contextlib.suppress(*[TaskError] * self._has_pending_turn),  # Its receipt comes first.
+            refresh_selection(self._device.directory, task, self._data).activate(),
+        ):
             index_with_progress(
                 task.name, options, self._data, min_photo_count, is_contributed=True
             )

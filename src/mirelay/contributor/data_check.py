@@ -10,9 +10,9 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from mirelay.contributor.decision_contents import refresh_selection
 from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.pay_forecast import save_collection_size
-from mirelay.contributor.selections import load_selection
 from mirelay.contributor.state import StateDirectory
 from mirelay.protocol.network import TaskSpecification
 from mirelay.tasks.custom.pinning import find_trusted_task_file
@@ -50,7 +50,7 @@ def _check_data(
     try:
         from mirelay.contributor.trainer import Trainer
 
-        selection, examples = load_selection(directory, data_path), UsedExamples(directory)
+        selection, examples = refresh_selection(directory, task, data_path), UsedExamples(directory)
         trainer = Trainer(task, task_file, data_path, selection=selection)
         used_ids, pending_ids = examples.ids, examples.read_latest_ids()
         copied_ids = trainer.pack_copied_ids(used_ids, pending_ids, directory.signatures_path)

@@ -23,7 +23,7 @@ from mirelay.contributor.core import ContributorCore
 from mirelay.contributor.effect_runner import EffectRunner
 from mirelay.contributor.pacing import TurnBudget
 from mirelay.contributor.pay_forecast import round_example_count
-from mirelay.contributor.selections import read_review_stamps
+from mirelay.contributor.selections import read_decision_stamps
 from mirelay.contributor.state import Device
 from mirelay.contributor.submission import EncodedTurn, load_encoded_turn, save_encoded_turn
 from mirelay.contributor.tickets import agree_to_deposit, can_cover_deposit, join_queue
@@ -200,22 +200,23 @@ class Contributor(Worker):
         return await self.run_computation(lambda: self.trainer.check_result(result))
 
     async def upload_result(self, turn: Turn, result: EncodedTurn) -> None:
-        def record_progress(stored_bytes: int) -> None:
-            self.upload_progress = stored_bytes, len(segment)
+        async def upload_segments() -> None:
+            def record_progress(stored_bytes: int) -> None:
+                self.upload_progress = stored_bytes, len(segment)
 
-        await self.reject_excluded_examples(result.example_ids)
-        for segment in result.segments:
-            await upload_segment(
-                self.client,
-                self.key,
-                turn.turn_id,
-                turn.parent_version,
-                segment,
-                on_progress=record_progress,
-            )
+            for segment in result.segments:
+                await upload_segment(
+                    self.client,
+                    self.key,
+                    turn.turn_id,
+                    turn.parent_version,
+                    segment,
+                    on_progress=record_progress,
+                )
+
+        await self.send_if_allowed(result.example_ids, upload_segments)
 
     async def submit_result(self, turn: Turn, result: EncodedTurn) -> None:
-        await self.reject_excluded_examples(result.example_ids)
         example_count = len(result.example_ids) // 8
         request = SubmitTurn(
             turn.turn_id,
@@ -225,7 +226,9 @@ class Contributor(Worker):
             result.weights_hash,
             round_example_count(example_count) or UNSET,
         )
-        await self.client.submit_request(self.key, request)
+        await self.send_if_allowed(
+            result.example_ids, lambda: self.client.submit_request(self.key, request)
+        )
 
     async def withdraw_turn(self, turn_id: int, cause: WithdrawalCause) -> None:
         await self.client.submit_request(self.key, WithdrawTurn(turn_id, cause))
@@ -260,7 +263,7 @@ class Contributor(Worker):
         """A raised deposit can need the credits that an earlier turn still locks."""
         if (
             self.core.has_frozen_layers
-            and read_review_stamps(self.device.directory) != self._review_stamps
+            and read_decision_stamps(self.device.directory) != self._review_stamps
         ):
             self.core.is_cache_filled = False  # `FillCache` then erases an excluded example.
         must_find_turn = self.expects_pending_turn and self.core.reply is None

@@ -1,8 +1,13 @@
-"""Stores the selection of each data directory in the state directory, so for one network."""
+"""Stores the selection of each data directory in the state directory, so for one network.
 
-from collections.abc import Iterator
-from contextlib import contextmanager
+A decision also applies under every other path to the same files (journal/data-selection.md).
+"""
+
+import os
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import NamedTuple
 
 import filelock
 import msgspec
@@ -10,64 +15,204 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from mirelay.contributor.state import StateDirectory, StateError, StateFile
-from mirelay.storage.files import write_file_atomically
-from mirelay.tasks.data.selection import DataSelection, Review
+from mirelay.storage.files import lock_files, write_file_atomically
+from mirelay.tasks.data.selection import DataSelection, Exclusion, RelatedSelection, Review
 
-_REVIEW_PATTERN = "review-*.json"
+DECISION_FILE_PATTERNS = ("selection-*.json", "review-*.json")
+
+
+class Origin(msgspec.Struct, frozen=True):
+    """The directory for which a selection was made."""
+
+    path: bytes
+    file_sizes: dict[bytes, int]  # Of a sample, by relative path. They identify a moved directory.
+    successor_key: str = ""  # Of the record that has continued this one since a move.
+
+    def count_matching_files(self, root: Path) -> int:
+        count = 0
+        for path, size_bytes in self.file_sizes.items():
+            with suppress(OSError):
+                count += (root / os.fsdecode(path)).stat().st_size == size_bytes
+        return count
+
+    def matches_directory(self, root: Path) -> bool:
+        return 2 * self.count_matching_files(root) >= max(len(self.file_sizes), 1)
 
 
 class _SelectionFile(StateFile, frozen=True):
     selection: DataSelection
+    origin: Origin | None = None  # Version 0.4.0 stored none.
 
 
 class _ReviewFile(StateFile, frozen=True):
-    """It is separate, so that no other command can overwrite a decision."""
-
     review: Review
 
 
-def load_selection(directory: StateDirectory, data_path: Path) -> DataSelection:
-    content = directory.read_file(_get_file_name("selection", data_path), _SelectionFile)
-    selection = DataSelection() if content is None else content.selection
-    files = {
-        path.name: directory.read_file(path.name, _ReviewFile)
-        for path in directory.path.glob(_REVIEW_PATTERN)
+class DecisionRecord(NamedTuple):
+    """The two files of one path of DATA."""
+
+    selection: DataSelection
+    origin: Origin | None = None
+
+
+def get_record_key(data_path: Path) -> str:
+    return blake3(bytes(data_path.resolve())).hexdigest(16)
+
+
+def get_data_root(data_path: Path) -> Path:
+    """Return the directory to which the paths of a selection are relative."""
+    return (data_path if data_path.is_dir() else data_path.parent).resolve()
+
+
+def load_records(
+    directory: StateDirectory, data_path: Path | None = None
+) -> dict[str, DecisionRecord]:
+    """Return the records that can apply to `data_path`, or by default all.
+
+    If `data_path` is the new name of a directory, it first receives a copy of that one's record.
+    The original stays, for any later directory at the old path.
+    """
+    keys = {path.stem.partition("-")[2] for path in _list_decision_files(directory)}
+    records = {key: _load_record(directory, key) for key in sorted(keys)}
+    if data_path is None:
+        return records
+    own_key = get_record_key(data_path)
+    current = {
+        key: record
+        for key, record in records.items()
+        if not (record.origin and record.origin.successor_key in records)
     }
-    own_file = files.pop(_get_file_name("review", data_path), None)
-    ids = frozenset[bytes]().union(*(item.review.excluded_ids for item in files.values() if item))
-    review = own_file.review if own_file else Review()
-    return replace(selection, review=replace(review, other_excluded_ids=ids))
+    if own_key not in current and data_path.is_dir():
+        for key, record in current.items():
+            origin = record.origin
+            if origin and not os.path.lexists(origin.path) and origin.matches_directory(data_path):
+                _copy_record(directory, key, data_path, origin)
+                return load_records(directory, data_path)
+    return current | ({own_key: records[own_key]} if own_key in records else {})
 
 
-def read_review_stamps(directory: StateDirectory) -> set[tuple[int, int, int]]:
-    """The result changes with each decision of `mirelay review`."""
-    statuses = map(Path.stat, directory.path.glob(_REVIEW_PATTERN))
+def load_selection(directory: StateDirectory, data_path: Path) -> DataSelection:
+    return combine_records(load_records(directory, data_path), data_path)
+
+
+def combine_records(records: dict[str, DecisionRecord], data_path: Path) -> DataSelection:
+    """Return the record of `data_path`, with all that the other records decide about its files."""
+    own_key = get_record_key(data_path)
+    selection = records.get(own_key, DecisionRecord(DataSelection())).selection
+    contents: list[Exclusion] = list(selection.pattern_contents)
+    related_selections = []
+    for key, record in records.items():
+        if key == own_key:
+            continue
+        other, dropped = record.selection, selection.dropped_patterns
+        contents += other.review.exclusions
+        contents += [item for item in other.pattern_contents if item.path not in dropped]
+        if (related := relate_record(key, record, data_path)) is None:
+            continue
+        kept_patterns = other.exclude_patterns - dropped
+        related = replace(related, selection=replace(other, exclude_patterns=kept_patterns))
+        related_selections.append(related)
+    review = replace(selection.review, other_exclusions=tuple(contents))
+    return replace(selection, review=review, related_selections=tuple(related_selections))
+
+
+def relate_record(key: str, record: DecisionRecord, data_path: Path) -> RelatedSelection | None:
+    """Return how the paths of `data_path` map to those of `record`, or None if they do not."""
+    root, (selection, origin) = get_data_root(data_path), record
+    for ancestor in (root, *root.parents):
+        if get_record_key(ancestor) == key:
+            return RelatedSelection(selection, outer_prefix=_get_prefix(root, ancestor))
+    if get_record_key(data_path) == key:
+        return RelatedSelection(selection)
+    if origin is None:
+        names = (selection.confirmed_directories or frozenset()) - {b""}
+        count = sum((root / os.fsdecode(name)).is_dir() for name in names)
+        return RelatedSelection(selection, has_unknown_root=2 * count <= len(names))
+    if (origin_path := Path(os.fsdecode(origin.path))).is_relative_to(root):
+        return RelatedSelection(selection, inner_prefix=_get_prefix(origin_path, root))
+    if origin.matches_directory(root):
+        return RelatedSelection(selection)
+    # It may have moved to an unknown location, such as a subdirectory of `root`.
+    return None if origin_path.exists() else RelatedSelection(selection, has_unknown_root=True)
+
+
+def read_decision_stamps(directory: StateDirectory) -> set[tuple[int, int, int]]:
+    """The result changes with each pattern, confirmation and decision of `mirelay review`."""
+    statuses = map(Path.stat, _list_decision_files(directory))
     return {(item.st_ino, item.st_size, item.st_mtime_ns) for item in statuses}
 
 
+def update_record(
+    directory: StateDirectory, key: str, update: Callable[[DecisionRecord], DecisionRecord]
+) -> None:
+    """Apply `update` to the stored record, so that no other process's decision is overwritten."""
+    with lock_files(directory.path):
+        new = update(old := _load_record(directory, key))
+        if (review := new.selection.review) != old.selection.review:
+            _write_file(directory.path / f"review-{key}.json", _ReviewFile(review))
+        if (content := _create_selection_file(new)) != _create_selection_file(old):
+            _write_file(directory.path / f"selection-{key}.json", content)
+
+
+def update_review(directory: StateDirectory, key: str, update: Callable[[Review], Review]) -> None:
+    def replace_review(record: DecisionRecord) -> DecisionRecord:
+        review = update(record.selection.review)
+        return record._replace(selection=replace(record.selection, review=review))
+
+    update_record(directory, key, replace_review)
+
+
 def save_selection(directory: StateDirectory, data_path: Path, selection: DataSelection) -> None:
-    content = _SelectionFile(replace(selection, review=Review()))
-    _write_file(directory.path / _get_file_name("selection", data_path), content)
+    """The decisions of `mirelay review` stay unchanged."""
 
+    def replace_selection(record: DecisionRecord) -> DecisionRecord:
+        return record._replace(selection=replace(selection, review=record.selection.review))
 
-def save_review(directory: StateDirectory, data_path: Path, review: Review) -> None:
-    _write_file(directory.path / _get_file_name("review", data_path), _ReviewFile(review))
+    update_record(directory, get_record_key(data_path), replace_selection)
 
 
 @contextmanager
 def lock_review(directory: StateDirectory, data_path: Path) -> Iterator[None]:
-    path = directory.path / _get_file_name("review", data_path)
+    path = directory.path / f"review-{get_record_key(data_path)}.lock"
     try:
-        lock = filelock.FileLock(path.with_suffix(".lock")).acquire(blocking=False)
+        lock = filelock.FileLock(path).acquire(blocking=False)
     except filelock.Timeout as error:
         raise StateError(f"Another `mirelay review` of {data_path} is running.") from error
     with lock:
         yield
 
 
+def _copy_record(directory: StateDirectory, key: str, data_path: Path, origin: Origin) -> None:
+    new_key, new_origin = (
+        get_record_key(data_path),
+        replace(origin, path=bytes(data_path.resolve())),
+    )
+    update_record(
+        directory, new_key, lambda _: _load_record(directory, key)._replace(origin=new_origin)
+    )
+    old_origin = replace(origin, successor_key=new_key)
+    update_record(directory, key, lambda record: record._replace(origin=old_origin))
+
+
+def _list_decision_files(directory: StateDirectory) -> list[Path]:
+    return [path for pattern in DECISION_FILE_PATTERNS for path in directory.path.glob(pattern)]
+
+
+def _load_record(directory: StateDirectory, key: str) -> DecisionRecord:
+    content = directory.read_file(f"selection-{key}.json", _SelectionFile)
+    content = content or _SelectionFile(DataSelection())
+    review = directory.read_file(f"review-{key}.json", _ReviewFile) or _ReviewFile(Review())
+    return DecisionRecord(replace(content.selection, review=review.review), content.origin)
+
+
+def _create_selection_file(record: DecisionRecord) -> _SelectionFile:
+    selection = replace(record.selection, review=Review(), related_selections=())
+    return _SelectionFile(selection, record.origin)
+
+
+def _get_prefix(path: Path, ancestor: Path) -> bytes:
+    return b"".join(os.fsencode(name) + b"/" for name in path.relative_to(ancestor).parts)
+
+
 def _write_file(path: Path, content: StateFile) -> None:
     write_file_atomically(path, msgspec.json.encode(content), mode=0o600)
-
-
-def _get_file_name(kind: str, data_path: Path) -> str:
-    return f"{kind}-{blake3(bytes(data_path.resolve())).hexdigest(16)}.json"

@@ -6,25 +6,29 @@ import asyncio
 import contextlib
 import functools
 import logging
-from collections.abc import Callable
+import time
+from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
+from mirelay.client.concurrency import run_until_first_exit
 from mirelay.client.metric_files import MetricFiles
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.task_files import fetch_task
 from mirelay.contributor.data_retries import retry_data_load
-from mirelay.contributor.data_stamps import read_data_stamps
+from mirelay.contributor.data_stamps import has_example_stamps, read_data_stamps
+from mirelay.contributor.decision_contents import refresh_selection
 from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.head_tracker import HeadTracker
 from mirelay.contributor.pacing import TurnBudget
 from mirelay.contributor.pay_forecast import save_collection_size
-from mirelay.contributor.selections import load_selection, read_review_stamps
+from mirelay.contributor.selections import load_selection, read_decision_stamps
 from mirelay.contributor.state import Device
 from mirelay.contributor.submission import SelfCheckError
+from mirelay.contributor.turn_examples import TurnExampleCheck
 from mirelay.contributor.work import InsufficientDataError, TurnTerms, WorkOptions, fetch_terms
 from mirelay.protocol.network import TaskSpecification
 from mirelay.protocol.records import Turn
@@ -40,6 +44,8 @@ if TYPE_CHECKING:
     from mirelay.contributor.trainer import Trainer
     from mirelay.weights.model_weights import Weights
 
+_MIN_CHECK_INTERVAL_S = 0.5
+_MAX_CHECK_TIME_SHARE = 0.1
 
 _logger = logging.getLogger(__name__)
 
@@ -71,6 +77,7 @@ class Worker:
         self._dataset_lock = asyncio.Lock()
         self._selection = DataSelection()
         self._review_stamps: object = None  # For which `_selection` was loaded.
+        self._example_check: TurnExampleCheck | None = None
         self._copied_ids = b""  # Of the dataset's copies of used examples.
 
     async def check_options(self) -> Path | None:
@@ -108,7 +115,7 @@ class Worker:
     async def refresh_dataset(self, *, ignores_new_files: bool = False) -> None:
         """Load the dataset again if its files have changed. No session may be running."""
         trainer = self.trainer
-        selection = await self.read_selection()
+        selection = await asyncio.to_thread((await self._get_example_check()).refresh_selection)
         self._is_reload_unfinished |= (
             selection.review.excluded_ids != trainer.selection.review.excluded_ids
         )
@@ -129,20 +136,48 @@ class Worker:
     async def read_selection(self) -> DataSelection:
         """`mirelay review` can change it at any time."""
         directory, path = self.device.directory, self.options.data_path
-        if (stamps := read_review_stamps(directory)) != self._review_stamps:
+        if (stamps := read_decision_stamps(directory)) != self._review_stamps:
             self._selection = await asyncio.to_thread(load_selection, directory, path)
             self._review_stamps = stamps
         return self._selection
 
-    async def reject_excluded_examples(self, packed_ids: bytes | None = None) -> None:
-        """Raise `SelfCheckError` if one is excluded. The default is all unused examples."""
+    async def reject_excluded_examples(self) -> None:
+        """End a turn early, with `SelfCheckError`, if one of the unused examples is excluded."""
         if excluded_ids := (await self.read_selection()).review.excluded_ids:
-            if packed_ids is None:
-                ids = list_example_ids(self.trainer.dataset)[self.trainer.indices]
-            else:
-                ids = np.frombuffer(packed_ids, "<u8")
+            ids = list_example_ids(self.trainer.dataset)[self.trainer.indices]
             if np.isin(np.frombuffer(b"".join(excluded_ids), "<u8"), ids).any():
                 raise SelfCheckError("You have excluded one of its examples.")
+
+    async def send_if_allowed(
+        self, packed_ids: bytes, send: Callable[[], Coroutine[Any, Any, object]]
+    ) -> None:
+        """Raise `SelfCheckError`, before or during `send`, once an example is not selected."""
+        if not has_example_stamps((await self.client.get_genesis()).task):
+            await send()  # No selection applies to a custom task.
+            return
+        check = functools.partial(
+            (await self._get_example_check()).require_allowed_examples,
+            np.frombuffer(packed_ids, "<u8"),
+            self.trainer if self.has_trainer and self.trainer.has_session else None,
+        )
+
+        async def repeat_check() -> None:  # In an outage, `send` retries for any length of time.
+            check_s = 0.0
+            while True:
+                await asyncio.sleep(max(_MIN_CHECK_INTERVAL_S, check_s / _MAX_CHECK_TIME_SHARE))
+                start_time = time.monotonic()
+                await asyncio.to_thread(check)
+                check_s = time.monotonic() - start_time
+
+        await asyncio.to_thread(check)
+        await run_until_first_exit(send(), repeat_check())
+
+    async def _get_example_check(self) -> TurnExampleCheck:
+        if self._example_check is None:
+            directory = self.device.directory
+            task = await fetch_task(self.client, directory.path)
+            self._example_check = TurnExampleCheck(directory, task, self.options.data_path)
+        return self._example_check
 
     @functools.cached_property
     def _cache_filler(self) -> CacheFiller:
@@ -236,5 +271,5 @@ class Worker:
         # Imported here, because torch takes hundreds of megabytes and a wait can last for days.
         from mirelay.contributor.trainer import Trainer
 
-        selection = load_selection(self.device.directory, self.options.data_path)
+        selection = refresh_selection(self.device.directory, task, self.options.data_path)
         return Trainer(task, task_file, self.options.data_path, selection)

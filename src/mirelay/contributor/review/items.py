@@ -11,10 +11,16 @@ from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from mirelay.protocol.network import TaskSpecification
 from mirelay.tasks.data.selection import EXAMPLE_ID_BYTES, DataSelection, get_parent_path
-from mirelay.tasks.photos.decoding import SIGNATURE_BYTES, create_thumbnail, detect_format
+from mirelay.tasks.photos.decoding import (
+    SIGNATURE_BYTES,
+    SkipReason,
+    create_thumbnail,
+    detect_format,
+)
 from mirelay.tasks.photos.index import EmptyIndexError, update_index
 from mirelay.tasks.photos.options import PHOTO_OPTION_TYPES, PhotoOptions
 from mirelay.tasks.photos.scanning import scan_directory
@@ -35,6 +41,10 @@ class Item(NamedTuple):
     """Its directory, or the file of a record."""
     ids: frozenset[bytes] = frozenset()
     """Of its examples and their copies. An unlabelled photo has none."""
+    copy_paths: tuple[bytes, ...] = ()
+    """Of the skipped copies of a photo."""
+    albums: frozenset[bytes] = frozenset()
+    """Of its copies."""
     is_used: bool = True
     label: str = ""
     stamp: str = ""
@@ -70,6 +80,7 @@ def _iterate_photos(root: Path, options: PhotoOptions, selection: DataSelection)
     class_names = options.get_class_names()
     files = scan_directory(root, class_names, is_contributed=True).files
     stamps = {file.path: file.stamp for file in files}
+    ambiguous_paths = set()
     with suppress(EmptyIndexError):
         index = update_index(root, options, is_contributed=True)
         ids = {digest: {digest[:EXAMPLE_ID_BYTES]} for digest in index.content_hashes}
@@ -79,13 +90,27 @@ def _iterate_photos(root: Path, options: PhotoOptions, selection: DataSelection)
             index.paths, index.content_hashes, index.labels, strict=True
         ):
             item = create_item(path, stamps.get(path, ""))
-            yield item._replace(ids=frozenset(ids[digest]), label=(class_names or [""])[label])
+            copy_paths = tuple(other for other in index.copy_paths[digest] if other != path)
+            yield item._replace(
+                ids=frozenset(ids[digest]),
+                copy_paths=copy_paths,
+                albums=frozenset(map(get_parent_path, copy_paths)),
+                label=(class_names or [""])[label],
+            )
+        ambiguous_paths = {
+            path for path, reason in index.skipped_paths if reason is SkipReason.AMBIGUOUS_CLASS
+        }
     if class_names:  # A label confirms its photo, so the directory needs no confirmation.
-        with msgspec.structs.replace(selection, confirmed_directories=None).activate():
+        declined = selection.declined_directories
+        with replace(selection.ignore_confirmations(), declined_directories=declined).activate():
             files = scan_directory(root, (), is_contributed=True).files
-        for file in files:
-            if file.path not in stamps and _is_photo(root / os.fsdecode(file.path)):
-                yield create_item(file.path, file.stamp)._replace(is_used=False)
+            sorted_files = scan_directory(root, class_names, is_contributed=True).files
+        labels = {file.path: class_names[file.label] for file in sorted_files}
+        for path, stamp, _ in files:
+            is_unused = path not in stamps or path in ambiguous_paths
+            if is_unused and _is_photo(root / os.fsdecode(path)):
+                # Its directory's class replaces the model's suggestion.
+                yield create_item(path, stamp)._replace(is_used=False, label=labels.get(path, ""))
 
 
 def _is_photo(path: Path) -> bool:
@@ -99,13 +124,22 @@ def _iterate_sequences(reader: ExampleReader, data_path: Path) -> Iterator[Item]
     hashes = defaultdict[tuple[bytes, int], list[bytes]](list)
     for digest, location in reader.locations.items():
         hashes[location].append(digest)
+
+    def get_album(path: bytes, line_number: int) -> bytes:
+        return path if line_number else get_parent_path(path)
+
+    albums = defaultdict[bytes, set[bytes]](set)  # By id.
+    for location, ids in reader.content_ids.items():
+        for content_id in () if location in hashes else ids:
+            albums[content_id].add(get_album(*location))
     for (path, line_number), digests in hashes.items():
         first, *others = (reader.examples[digest] for digest in digests)
         tokens = [*first.tokens, *(token for item in others for token in item.tokens[1:])]
         yield Item(
             b"%s:%d" % (path, line_number) if line_number else path,
-            path if line_number else get_parent_path(path),
-            frozenset(digest[:EXAMPLE_ID_BYTES] for digest in digests),
+            get_album(path, line_number),
+            frozenset(reader.content_ids[path, line_number]),
+            albums=frozenset(albums.get(digests[0][:EXAMPLE_ID_BYTES], ())),
             text=reader.decode_tokens(tokens),
             media_type="audio/wav" if len(first.samples) else "",
             read_media=functools.partial(_encode_wav, first),

@@ -14,7 +14,9 @@ const listSelectedKeys = () => listSelected().map((item) => item.key);
 let query = { view: "used", album: null, label: null, page: 0 };
 let latestPage = null;
 let requestCount = 0;
-let isDeciding = false;
+let decisionQueue = Promise.resolve();
+let pendingDecisionCount = 0;
+let renderedView = null;
 
 function createElement(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
@@ -68,12 +70,14 @@ function renderControls() {
   getElement("confirm").hidden = query.view !== "unlabelled";
   getElement("labelling").hidden = query.view === "excluded" || !class_names.length;
   getElement("exclude-album").hidden = query.album === null;
+  const albumCount = latestPage.albums.find(([key]) => key === query.album)?.[2] ?? 0;
+  getElement("exclude-album").textContent = `Exclude this album (${albumCount.toLocaleString("en")} in this view)`;
   for (const id of ["exclude", "restore", "confirm", "apply-label"]) getElement(id).disabled = !selected.length;
   getElement("previous").disabled = query.page === 0;
   getElement("next").disabled = query.page + 1 >= page_count;
   getElement("page").textContent = `Page ${query.page + 1} of ${page_count}`;
   const pending = pending_count ? `Photos without a suggestion yet: ${pending_count.toLocaleString("en")}.` : "";
-  const text = `${selected.length} selected. ${status} ${pending}`;
+  const text = `${selected.length} selected. ${pendingDecisionCount ? "Saving…" : status} ${pending}`;
   if (getElement("status").textContent !== text) getElement("status").textContent = text;
 }
 
@@ -81,7 +85,7 @@ function renderControls() {
 async function loadPage(isPoll = false) {
   const requestNumber = isPoll ? requestCount : ++requestCount;
   const page = await postRequest("items", query);
-  if (requestNumber !== requestCount || (isPoll && isDeciding)) return;
+  if (requestNumber !== requestCount || pendingDecisionCount) return; // The last decision reloads.
   if (!isPoll && !page.items.length && (query.label ?? query.album) !== null) {
     return changeQuery(query.label === null ? { album: null } : { label: null });
   }
@@ -91,9 +95,14 @@ async function loadPage(isPoll = false) {
   const isChanged = JSON.stringify(page.items) !== JSON.stringify(checkboxes.map((box) => box.item));
   if (!isPoll || (isChanged && !isInUse)) {
     query.page = page.page;
+    const selectedKeys = new Set(renderedView === query.view ? listSelectedKeys() : []);
+    const focusedKey = checkboxes[focusIndex]?.item.key;
+    renderedView = query.view;
     getElement("items").replaceChildren(...page.items.map(createCard));
+    for (const box of listCheckboxes()) box.checked = selectedKeys.has(box.item.key);
     getElement("class-names").replaceChildren(...page.class_names.map((name) => new Option(name)));
-    listCheckboxes()[Math.min(focusIndex, page.items.length - 1)]?.focus();
+    const focusedBox = listCheckboxes().find((box) => box.item.key === focusedKey);
+    (focusedBox ?? listCheckboxes()[Math.min(focusIndex, page.items.length - 1)])?.focus();
   }
   if (!isPoll || !document.activeElement.matches("select")) {
     renderFilter("album", "All albums", page.albums);
@@ -105,25 +114,53 @@ async function loadPage(isPoll = false) {
 
 function changeQuery(changes) {
   query = { ...query, page: 0, ...changes };
+  getElement("items").replaceChildren(); // If the request fails, no card stays under another title.
   scrollTo(0, 0);
   return loadPage();
 }
 
-async function sendDecision(decision) {
-  if (isDeciding) return;
-  isDeciding = true;
-  try {
-    await postRequest("decisions", decision);
-    getElement("error").textContent = "";
-    await loadPage();
-  } finally {
-    isDeciding = false;
+// The cards change at once, so that the next key applies to what the user sees.
+function releaseSelectedCards(keys, staysInView) {
+  const checkboxes = listCheckboxes();
+  const decided = checkboxes.filter((box) => keys.includes(box.item.key));
+  const index = checkboxes.indexOf(checkboxes.includes(document.activeElement) ? document.activeElement : decided.at(-1));
+  for (const box of decided) {
+    box.checked = false;
+    if (!staysInView) box.closest(".item").remove();
   }
+  if (index < 0) return;
+  (checkboxes.slice(index).find((box) => box.isConnected) ?? listCheckboxes().at(-1))?.focus();
 }
 
-function sendLabels(getLabel) {
-  const pairs = listSelected().map((item) => [item.key, getLabel(item)]);
-  return sendDecision({ labels: Object.fromEntries(pairs.filter(([, label]) => label)) });
+// Decisions are sent in order. The message of a failed one stays until the page is reloaded.
+function sendDecision(decision, keys = [], staysInView = false) {
+  const names = listSelected().filter((item) => keys.includes(item.key)).map((item) => item.name);
+  releaseSelectedCards(keys, staysInView);
+  pendingDecisionCount++;
+  requestCount++;
+  getElement("error").textContent = "";
+  renderControls();
+  decisionQueue = decisionQueue
+    .then(() => postRequest("decisions", decision))
+    .catch((error) => {
+      const subject = names.length > 3 ? `${names[0]} and ${names.length - 1} more` : names.join(", ") || "the album";
+      getElement("refusals").append(createElement("li", {}, `Not saved for ${subject}: ${error.message}`));
+    });
+  return decisionQueue.then(() => --pendingDecisionCount || loadPage());
+}
+
+function sendKeys(field) {
+  const keys = listSelectedKeys();
+  return sendDecision({ [field]: keys }, keys);
+}
+
+function sendLabels(getLabel, isConfirmation = false) {
+  const labels = Object.fromEntries(listSelected().map((item) => [item.key, getLabel(item)]).filter(([, label]) => label));
+  const keys = Object.keys(labels);
+  const missingCount = listSelected().length - keys.length;
+  const result = sendDecision({ labels, is_confirmation: isConfirmation }, keys, query.view === "used");
+  if (missingCount) getElement("error").textContent = `Selected photos without a suggestion, which stay unlabelled: ${missingCount}.`;
+  return result;
 }
 
 async function submitLabel(event) {
@@ -133,7 +170,6 @@ async function submitLabel(event) {
   const name = matches.length === 1 ? matches[0] : matches.find((item) => item.toLowerCase() === text);
   if (!name) throw new Error(`${matches.length} classes start with "${text}". Choose one from the list.`);
   await sendLabels(() => name);
-  listCheckboxes()[0]?.focus();
 }
 
 function toggleAll() {
@@ -163,10 +199,10 @@ function handleKey(event) {
 
 const ACTIONS = {
   "select-all": toggleAll,
-  exclude: () => sendDecision({ excluded_keys: listSelectedKeys() }),
+  exclude: () => sendKeys("excluded_keys"),
   "exclude-album": () => sendDecision({ excluded_album: query.album }),
-  restore: () => sendDecision({ restored_keys: listSelectedKeys() }),
-  confirm: () => sendLabels((item) => item.label),
+  restore: () => sendKeys("restored_keys"),
+  confirm: () => sendLabels((item) => item.label, true),
   previous: () => changeQuery({ page: query.page - 1 }),
   next: () => changeQuery({ page: query.page + 1 }),
 };
@@ -180,6 +216,9 @@ for (const id of ["album", "label"]) {
 getElement("items").onchange = renderControls;
 getElement("labelling").onsubmit = submitLabel;
 addEventListener("keydown", handleKey);
+addEventListener("beforeunload", (event) => {
+  if (pendingDecisionCount) event.preventDefault();
+});
 addEventListener("unhandledrejection", (event) => {
   event.preventDefault();
   getElement("error").textContent = event.reason.message;

@@ -10,7 +10,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from mirelay.contributor.review.session import Decision, Query, ReviewSession
+from mirelay.contributor.review.session import Decision, DecisionError, Query, ReviewSession
 
 _HOST = "127.0.0.1"
 _HEADERS = {
@@ -36,6 +36,8 @@ async def serve_review(session: ReviewSession) -> AsyncIterator[str]:
             response = await handler(request)
         except (msgspec.DecodeError, UnicodeError) as error:
             response = web.Response(status=400, text=str(error))
+        except DecisionError as error:
+            response = web.Response(status=409, text=str(error))
         except KeyError:
             response = web.Response(status=409, text="That item or class does not exist.")
         except OSError as error:
@@ -60,7 +62,7 @@ async def serve_review(session: ReviewSession) -> AsyncIterator[str]:
         return web.Response(body=msgspec.json.encode(page), content_type="application/json")
 
     async def apply_decision(request: web.Request) -> web.Response:
-        session.apply_decision(msgspec.json.decode(await request.read(), type=Decision))
+        await session.store_decision(msgspec.json.decode(await request.read(), type=Decision))
         return web.json_response({})
 
     application = web.Application(middlewares=[authorize_request])

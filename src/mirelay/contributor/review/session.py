@@ -1,21 +1,42 @@
 """The state of a review. Each decision is stored before its request is answered."""
 
 import asyncio
+import functools
+import os
+import time
 from collections import Counter
+from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, Any, Literal, NoReturn
 
 import msgspec
+from msgspec.structs import replace
 
+from mirelay.contributor.data_stamps import read_data_stamps
+from mirelay.contributor.decision_contents import read_contents, read_photo_id, refresh_selection
 from mirelay.contributor.review.items import Item, list_items
-from mirelay.contributor.selections import load_selection, save_review
+from mirelay.contributor.selections import (
+    get_data_root,
+    get_record_key,
+    load_records,
+    read_decision_stamps,
+    update_review,
+)
 from mirelay.contributor.state import StateDirectory
 from mirelay.protocol.network import TaskSpecification
 from mirelay.protocol.types import Message
-from mirelay.tasks.data.selection import Exclusion, Review, create_label
+from mirelay.tasks.data.selection import Exclusion, Label, Review, create_label, iterate_ancestors
+from mirelay.tasks.photos.scanning import PhotoFile, format_stamp
 from mirelay.tasks.task import TaskError
 
 PAGE_SIZE = 96
+_MIN_SCAN_INTERVAL_S = 2.0
+_MAX_SCAN_TIME_SHARE = 0.1
+
+
+class DecisionError(Exception):
+    """A decision is refused, and nothing of it is stored."""
 
 
 class Query(Message, frozen=True):
@@ -30,6 +51,7 @@ class Decision(Message, frozen=True):
     excluded_album: bytes = b""
     restored_keys: frozenset[str] = frozenset()
     labels: dict[str, str] = msgspec.field(default_factory=dict)  # By key.
+    is_confirmation: bool = False  # `labels` are suggestions, which replace no label.
 
 
 class ReviewSession:
@@ -38,7 +60,9 @@ class ReviewSession:
     def __init__(self, directory: StateDirectory, task: TaskSpecification, data_path: Path) -> None:
         self._directory, self._task, self._data_path = directory, task, data_path
         self._class_names = msgspec.json.decode(task.options_json).get("class_names", [])
-        self._review = load_selection(directory, data_path).review
+        self._root = get_data_root(data_path)
+        self._exclusions = self._load_exclusions()
+        self._listed_stamps: object = None
         self._is_outdated = asyncio.Event()
         self._status = ""
         self.has_unlabelled_items = asyncio.Event()
@@ -47,29 +71,44 @@ class ReviewSession:
 
     async def load_items(self) -> None:
         self._is_outdated.clear()
-        selection = load_selection(self._directory, self._data_path)
-        items = await asyncio.to_thread(list_items, self._task, self._data_path, selection)
+        stamps = await asyncio.to_thread(self._read_stamps)
+        items = await asyncio.to_thread(self._list_items)
         if not self._is_outdated.is_set():
             self.items, self._status = {_get_key(item): item for item in items}, ""
+            self._exclusions, self._listed_stamps = self._load_exclusions(), stamps
         if not all(item.is_used for item in items):
             self.has_unlabelled_items.set()
 
     async def reload_after_decisions(self) -> NoReturn:
+        """Also reload after a change of the files or of the stored selection."""
+        scan_s = 0.0
         while True:
-            await self._is_outdated.wait()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(
+                    max(_MIN_SCAN_INTERVAL_S, scan_s / _MAX_SCAN_TIME_SHARE)
+                ):
+                    await self._is_outdated.wait()
             try:
-                await self.load_items()
+                start_time = time.monotonic()
+                stamps = await asyncio.to_thread(self._read_stamps)
+                scan_s = time.monotonic() - start_time
+                if self._is_outdated.is_set() or stamps != self._listed_stamps:
+                    await self.load_items()
             except (TaskError, OSError) as error:
+                self._is_outdated.clear()
+                self._listed_stamps = None
                 self._status = f"Your decisions are saved, but this list is outdated: {error}"
 
     def create_page(self, query: Query) -> dict[str, Any]:
         views = {
             "used": [item for item in self.items.values() if item.is_used],
             "unlabelled": [item for item in self.items.values() if not item.is_used],
-            "excluded": [Item(item.path, b"", item.ids) for item in self._review.exclusions[::-1]],
+            "excluded": [Item(item.path, b"", item.ids) for item in self._exclusions[::-1]],
         }
         items = views[query.view]
-        albums = Counter(item.album for item in items if item.album)
+        # A count includes subdirectories, as an exclusion does.
+        names = {album for item in items for album in (item.album, *item.albums)}
+        albums = Counter(album for item in items for album in _list_albums(item) & names)
         items = [item for item in items if query.album is None or _is_in_album(item, query.album)]
         labels = Counter(filter(None, map(self._get_label, items)))
         items = [item for item in items if query.label in (None, self._get_label(item))]
@@ -98,27 +137,88 @@ class ReviewSession:
             ],
         }
 
+    async def store_decision(self, decision: Decision) -> None:
+        """Return once an excluded album may also be moved."""
+        self.apply_decision(decision)
+        if decision.excluded_album:
+            await asyncio.to_thread(refresh_selection, self._directory, self._task, self._data_path)
+
     def apply_decision(self, decision: Decision) -> None:
         """Raise `KeyError`, and change nothing, if it names an unknown item or class."""
         if unknown_names := set(decision.labels.values()).difference(self._class_names):
             raise KeyError(min(unknown_names))
-        items, labels = dict(self.items), dict(self._review.labels)
+        items, labels = dict(self.items), dict[bytes, Label]()
         for key, name in decision.labels.items():
+            if decision.is_confirmation and items[key].is_used and items[key].label != name:
+                raise DecisionError(
+                    f"{_decode_path(items[key].path)} already has the label {items[key].label}."
+                )
             items[key] = item = items[key]._replace(label=name, is_used=True)
-            labels[item.path] = create_label(name, item.stamp)
-        exclusions = [
-            item for item in self._review.exclusions if _get_key(item) not in decision.restored_keys
-        ]
-        exclusions += [
-            Exclusion(item.path, item.ids) for item in map(items.pop, decision.excluded_keys)
-        ]
+            for file in self._stat_files([item.path, *item.copy_paths]):
+                photo_id = read_photo_id(self._root / os.fsdecode(file.path))
+                labels[file.path] = create_label(name, file.stamp, photo_id)
+            if item.path not in labels:
+                raise DecisionError(f"{_decode_path(item.path)} no longer exists.")
+        exclusions = [self._create_exclusion(items.pop(key)) for key in decision.excluded_keys]
         if album := decision.excluded_album:
             keys = [key for key, item in items.items() if _is_in_album(item, album)]
             ids = frozenset[bytes]().union(*(items.pop(key).ids for key in keys))
             exclusions.append(Exclusion(album, ids))
-        save_review(self._directory, self._data_path, review := Review(tuple(exclusions), labels))
-        self._review, self.items, self._status = review, items, "Saved. Checking the files…"
+        if decision.restored_keys:
+            self._restore_items(decision.restored_keys)
+        add_decisions = functools.partial(_add_decisions, exclusions, labels)
+        update_review(self._directory, get_record_key(self._data_path), add_decisions)
+        self._exclusions = self._load_exclusions()
+        self.items, self._status = items, "Saved. Checking the files…"
         self._is_outdated.set()
+
+    def _create_exclusion(self, item: Item) -> Exclusion:
+        exclusion = Exclusion(item.path, item.ids)
+        if item.media_type != "image/jpeg":
+            return exclusion
+        files = self._stat_files([item.path])
+        if not (files or item.ids):
+            raise DecisionError(f"{_decode_path(item.path)} no longer exists under that name.")
+        return exclusion.add_contents(read_contents(self._task, self._root, files))
+
+    def _restore_items(self, keys: frozenset[str]) -> None:
+        kept_paths = {item.path for item in self._exclusions if _get_key(item) not in keys}
+        for item in self._exclusions:
+            albums = kept_paths.intersection(iterate_ancestors(item.path)) - {item.path}
+            if albums and _get_key(item) in keys:
+                raise DecisionError(
+                    f"{_decode_path(item.path)} is in the excluded album "
+                    f"{_decode_path(min(albums))}. Restore that too."
+                )
+
+        def remove_exclusions(review: Review) -> Review:
+            kept = tuple(item for item in review.exclusions if _get_key(item) not in keys)
+            return replace(review, exclusions=kept)
+
+        for record_key in load_records(self._directory):
+            update_review(self._directory, record_key, remove_exclusions)
+
+    def _stat_files(self, paths: Iterable[bytes]) -> list[PhotoFile]:
+        files = []
+        for path in paths:
+            with suppress(FileNotFoundError):
+                stamp = format_stamp((self._root / os.fsdecode(path)).stat())
+                files.append(PhotoFile(path, stamp, 0))
+        return files
+
+    def _load_exclusions(self) -> list[Exclusion]:
+        """Those of other paths of DATA apply too, so the user must be able to restore them."""
+        records = load_records(self._directory, self._data_path).values()
+        items = (item for record in records for item in record.selection.review.exclusions)
+        return list({_get_key(item): item for item in items}.values())
+
+    def _list_items(self) -> list[Item]:
+        selection = refresh_selection(self._directory, self._task, self._data_path)
+        return list_items(self._task, self._data_path, selection)
+
+    def _read_stamps(self) -> object:
+        task = replace(self._task, options_json="{}")  # Without classes, it has unlabelled photos.
+        return read_decision_stamps(self._directory), read_data_stamps(task, self._data_path)
 
     def _get_label(self, item: Item) -> str:
         return item.label or self.suggestions.get(item.path, ("",))[0]
@@ -130,12 +230,29 @@ class ReviewSession:
 
 def _get_key(item: Item | Exclusion) -> str:
     """An edit can move another record to the same line, so a record's key includes its content."""
-    is_record = item.path.rpartition(b":")[2].isdigit()
+    is_record = b":" in item.path and item.path.rpartition(b":")[2].isdigit()
     return item.path.hex() + (min(item.ids, default=b"").hex() if is_record else "")
 
 
+def _add_decisions(
+    exclusions: Iterable[Exclusion], labels: dict[bytes, Label], review: Review
+) -> Review:
+    """A label also replaces those of the same photo under other paths."""
+    names = {label.photo_id: label.class_name for label in labels.values()}
+    updated = {
+        path: replace(label, class_name=names[label.photo_id])
+        for path, label in review.labels.items()
+        if label.photo_id in names
+    }
+    return Review((*review.exclusions, *exclusions), review.labels | updated | labels)
+
+
+def _list_albums(item: Item) -> set[bytes]:
+    return {path for album in (item.album, *item.albums) for path in iterate_ancestors(album)}
+
+
 def _is_in_album(item: Item, album: bytes) -> bool:
-    return (item.album + b"/").startswith(album + b"/")
+    return album in _list_albums(item)
 
 
 def _decode_path(path: bytes) -> str:

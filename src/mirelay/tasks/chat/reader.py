@@ -64,6 +64,7 @@ class ChatReader(ExampleReader):
         self._check_text("\n".join(message.content for message in messages))
         if any(has_personal_data(message.content) for message in messages):
             raise UnusableError(f"may contain {PERSONAL_DATA}")
+        self._check_exclusion([item.content for item in messages if item.role != "system"])
         text, spans = format_conversation(messages, self._options.separators)
         # Tokenization depends on context, so the whole text is encoded at once.
         encoding = self._tokenizer.encode(text, add_special_tokens=False)
@@ -91,6 +92,7 @@ class ChatReader(ExampleReader):
         if not text:
             raise UnusableError(SkipReason.EMPTY)
         self._check_text(text)
+        self._check_exclusion(text.splitlines())
         usable_text = remove_personal_data(text)
         tokens = np.array(self._tokenizer.encode(usable_text).ids if usable_text else [], np.int32)
         length = min(_TEXT_EXAMPLE_LENGTH, self._options.max_length)

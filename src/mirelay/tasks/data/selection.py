@@ -9,6 +9,7 @@ from contextvars import ContextVar
 from pathlib import Path
 
 import msgspec
+from blake3 import blake3
 
 from mirelay.tasks.data.private_names import find_private_terms
 from mirelay.tasks.photos.decoding import CLASS_PREFIX, SkipReason
@@ -17,19 +18,35 @@ from mirelay.tasks.photos.options import normalize_class_name
 EXAMPLE_ID_BYTES = 8
 
 
+def compute_content_id(kind: bytes, content: bytes) -> bytes:
+    """Identify content that is no whole example. Ids of different `kind` never match."""
+    return blake3(kind + b"\0").update(content).digest(EXAMPLE_ID_BYTES)
+
+
 class Exclusion(msgspec.Struct, frozen=True):
     path: bytes
-    ids: frozenset[bytes]  # Of its examples, which stay excluded under any other path.
+    ids: frozenset[bytes]  # Of its content, which stays excluded under any other path.
+    signatures: frozenset[bytes] = frozenset()  # Of its photos. They match re-encoded copies.
+    file_keys: frozenset[bytes] = frozenset()  # Of the files whose content is already recorded.
+
+    def add_contents(self, *others: "Exclusion") -> "Exclusion":
+        return Exclusion(
+            self.path,
+            self.ids.union(*(item.ids for item in others)),
+            self.signatures.union(*(item.signatures for item in others)),
+            self.file_keys.union(*(item.file_keys for item in others)),
+        )
 
 
 class Label(msgspec.Struct, frozen=True, array_like=True):
     class_name: str
     stamp: str  # Another photo at the same path has no label.
+    photo_id: bytes = b""
 
 
-def create_label(class_name: str, file_stamp: str) -> Label:
+def create_label(class_name: str, file_stamp: str, photo_id: bytes = b"") -> Label:
     """Omit the change time, which a backup or a new permission changes too."""
-    return Label(class_name, file_stamp.rpartition(" ")[0])
+    return Label(class_name, file_stamp.rpartition(" ")[0], photo_id)
 
 
 class Review(msgspec.Struct, frozen=True, dict=True):
@@ -37,7 +54,8 @@ class Review(msgspec.Struct, frozen=True, dict=True):
 
     exclusions: tuple[Exclusion, ...] = ()
     labels: dict[bytes, Label] = msgspec.field(default_factory=dict)  # By path.
-    other_excluded_ids: frozenset[bytes] = frozenset()  # From the reviews of other data paths.
+    # Of patterns and of other data paths. Only their content applies, and they are not stored.
+    other_exclusions: tuple[Exclusion, ...] = ()
 
     @functools.cached_property
     def excluded_paths(self) -> frozenset[bytes]:
@@ -45,7 +63,17 @@ class Review(msgspec.Struct, frozen=True, dict=True):
 
     @functools.cached_property
     def excluded_ids(self) -> frozenset[bytes]:
-        return self.other_excluded_ids.union(*(item.ids for item in self.exclusions))
+        items = self.exclusions + self.other_exclusions
+        return frozenset[bytes]().union(*(item.ids for item in items))
+
+    @functools.cached_property
+    def excluded_signatures(self) -> frozenset[bytes]:
+        items = self.exclusions + self.other_exclusions
+        return frozenset[bytes]().union(*(item.signatures for item in items))
+
+    def find_excluded_ancestors(self, path: bytes) -> frozenset[bytes]:
+        """The result can include `path` itself."""
+        return self.excluded_paths.intersection(iterate_ancestors(path))
 
     def is_excluded(self, digest: object) -> bool:
         return isinstance(digest, bytes) and digest[:EXAMPLE_ID_BYTES] in self.excluded_ids
@@ -53,10 +81,25 @@ class Review(msgspec.Struct, frozen=True, dict=True):
     def find_class_name(self, path: bytes, file_stamp: str) -> str:
         label = self.labels.get(path)
         return (
-            label.class_name
-            if label and label == create_label(label.class_name, file_stamp)
-            else ""
+            label.class_name if label and label.stamp == create_label("", file_stamp).stamp else ""
         )
+
+
+class RelatedSelection(msgspec.Struct, frozen=True):
+    """The selection of another path of DATA, which reaches some of the same files."""
+
+    selection: "DataSelection"
+    outer_prefix: bytes = b""  # The path of this DATA in the other one, with a final `/`.
+    inner_prefix: bytes = b""  # The path of the other DATA in this one, with a final `/`.
+    has_unknown_root: bool = False  # Its exclusions then apply at any depth, and nothing else does.
+
+    def translate_path(self, path: bytes) -> list[bytes]:
+        """Return each path that `path` may have in `selection`."""
+        if self.has_unknown_root:
+            return [path.split(b"/", depth)[-1] for depth in range(path.count(b"/") + 1)]
+        if path.startswith(self.inner_prefix):
+            return [self.outer_prefix + path.removeprefix(self.inner_prefix)]
+        return []
 
 
 class DataSelection(msgspec.Struct, frozen=True, kw_only=True):
@@ -68,7 +111,24 @@ class DataSelection(msgspec.Struct, frozen=True, kw_only=True):
     include_patterns: frozenset[bytes] = frozenset()  # If there is one, a file must match one.
     exclude_patterns: frozenset[bytes] = frozenset()
     confirmed_directories: frozenset[bytes] | None = None  # None if the user was never asked.
+    declined_directories: frozenset[bytes] = frozenset()  # Their labelled photos are skipped too.
+    pattern_contents: tuple[Exclusion, ...] = ()  # Each `path` is one of `exclude_patterns`.
+    is_reset: bool = False
+    dropped_patterns: frozenset[bytes] = frozenset()  # The related exclusions at the last reset.
     review: Review = msgspec.field(default_factory=Review)
+    related_selections: tuple[RelatedSelection, ...] = ()  # They are not stored.
+
+    @property
+    def has_own_consent(self) -> bool:
+        """If not, the `--include` patterns and confirmations of `related_selections` apply."""
+        return (
+            self.is_reset or self.confirmed_directories is not None or bool(self.include_patterns)
+        )
+
+    def ignore_confirmations(self) -> "DataSelection":
+        return msgspec.structs.replace(
+            self, confirmed_directories=None, declined_directories=frozenset(), is_reset=True
+        )
 
     @contextmanager
     def activate(self) -> Iterator[None]:
@@ -80,24 +140,40 @@ class DataSelection(msgspec.Struct, frozen=True, kw_only=True):
             active_selection.reset(token)
 
     def find_exclusion(self, root: Path, path: bytes, is_directory: bool) -> SkipReason | None:
-        """Return why `path`, which is relative to the data directory `root`, must not be opened."""
-        if (reason := self.find_name_exclusion(root, path, is_directory)) or is_directory:
-            return reason
-        if self.include_patterns and not matches_any_pattern(path, self.include_patterns):
-            return SkipReason.NOT_INCLUDED
-        confirmed = None if path in self.review.labels else self.confirmed_directories
-        if confirmed is not None and get_parent_path(path) not in confirmed:
-            return SkipReason.UNCONFIRMED
-        return None
+        """Return why `path`, which is relative to the data directory `root`, gives no example.
 
-    def find_name_exclusion(self, root: Path, path: bytes, is_directory: bool) -> SkipReason | None:
-        """These rules also apply to a link's target, whose `path` may start with `..`."""
-        if matches_any_pattern(path, self.exclude_patterns):
-            return SkipReason.EXCLUDED
-        if not self.review.excluded_paths.isdisjoint(_iterate_ancestors(path)):
-            return SkipReason.REVIEWED
+        A file needs `find_missing_consent` too.
+        """
+        if reason := self.find_user_exclusion(path):
+            return reason
         if _collect_allowed_terms(root.name, self.include_patterns, path, is_directory) is None:
             return SkipReason.PRIVATE_NAME
+        return None
+
+    def find_user_exclusion(self, path: bytes) -> SkipReason | None:
+        """This also applies to a link's target, whose `path` may start with `..`."""
+        if matches_any_pattern(path, self.exclude_patterns):
+            return SkipReason.EXCLUDED
+        if self.review.find_excluded_ancestors(path):
+            return SkipReason.REVIEWED
+        for related in self.related_selections:
+            for other_path in related.translate_path(path):
+                if reason := related.selection.find_user_exclusion(other_path):
+                    return reason
+        return None
+
+    def find_missing_consent(self, path: bytes, is_labelled: bool) -> SkipReason | None:
+        """A label confirms its photo, unless the user has declined the directory."""
+        if self.include_patterns and not matches_any_pattern(path, self.include_patterns):
+            return SkipReason.NOT_INCLUDED
+        parent, confirmed = get_parent_path(path), self.confirmed_directories
+        is_confirmed = is_labelled or confirmed is None or parent in confirmed
+        if not is_confirmed or parent in self.declined_directories:
+            return SkipReason.UNCONFIRMED
+        for related in () if self.has_own_consent else self.related_selections:
+            for other_path in () if related.has_unknown_root else related.translate_path(path):
+                if reason := related.selection.find_missing_consent(other_path, is_labelled):
+                    return reason
         return None
 
 
@@ -108,7 +184,7 @@ def get_active_review() -> Review:
     return active_selection.get(DataSelection()).review
 
 
-def _iterate_ancestors(path: bytes) -> Iterator[bytes]:
+def iterate_ancestors(path: bytes) -> Iterator[bytes]:
     while path:
         yield path
         path = get_parent_path(path)

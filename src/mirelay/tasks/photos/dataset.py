@@ -42,6 +42,7 @@ class PhotoDataset:
         self._photo_hashes = photo_hashes
         self.labels = labels
         self.file_stamps = None if index is None else np.array(index.file_stamps, np.int64)
+        self.file_paths = None if index is None else index.paths
         self._read_pixels = read_pixels
 
     def __len__(self) -> int:

@@ -86,7 +86,7 @@ class SkipReason(enum.StrEnum):
         "`--include '*' --include NAME` adds one"
     )
     EXCLUDED = "matches --exclude"
-    REVIEWED = "excluded in `mirelay review`"
+    REVIEWED = "excluded in `mirelay review`, or a copy of something that is excluded"
     UNLABELLED = "has no class; `mirelay review` labels photos"
     NOT_INCLUDED = "matches no --include"
     UNCONFIRMED = "its directory is not confirmed; run `mirelay check DATA` on a terminal"

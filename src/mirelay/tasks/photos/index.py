@@ -55,6 +55,7 @@ class PhotoIndex:
     content_hashes: Sequence[bytes]
     aliases: Mapping[bytes, bytes]  # From each other hash of a photo or a copy to its content hash.
     paths: Sequence[bytes]
+    copy_paths: Mapping[bytes, Sequence[bytes]]  # Of each photo and its copies, by content hash.
     labels: Sequence[int]
     file_stamps: Sequence[int]  # The hash of each `PhotoFile`.
     skipped_paths: Sequence[SkippedPath]
@@ -103,6 +104,7 @@ def update_index(
         new_files = _remove_outdated_records(cache, scan.files)
         _decode_files(cache, directory, new_files, image_size, on_progress)
         cache.add_missing_signatures(_convert_thumbnail)
+        _remove_excluded_copies(cache)
         index = _create_index(cache, scan, image_size, is_contributed)
         if not index.photo_hashes:
             raise EmptyIndexError(
@@ -151,6 +153,27 @@ def _remove_outdated_records(cache: ThumbnailCache, files: Sequence[PhotoFile]) 
     # Incomplete records are first, because completing them is exempt from `MAX_CACHE_BYTES`.
     pending_files = (file for file in files if file.path not in complete_paths)
     return sorted(pending_files, key=lambda file: file.path not in records)
+
+
+def _remove_excluded_copies(cache: ThumbnailCache) -> None:
+    """Erase the resized and re-encoded copies of excluded photos."""
+    if not (excluded := list(get_active_review().excluded_signatures)):
+        return
+    signatures, count = cache.read_signatures(), len(excluded)
+    originals = find_originals(
+        [*excluded, *signatures.values()], is_contributed=True, reference_count=count
+    )
+    hashes = {
+        key for key, index in zip(signatures, originals[count:], strict=True) if index < count
+    }
+    if hashes:
+        records = {
+            path: FileRecord(record.stamp, SkipReason.REVIEWED)
+            for path, record in cache.read_records().items()
+            if record.result in hashes
+        }
+        cache.remove_records(records)
+        cache.write_records(records, {})
 
 
 def _decode_files(
@@ -246,11 +269,15 @@ def _create_index(
     originals = _find_similar_photos(cache, photos, is_contributed, tries_conversions)
     skipped_paths += [SkippedPath(photos.pop(key).path, SkipReason.SIMILAR) for key in originals]
     keys = {alias: originals.get(key, key) for alias, key in keys.items()}
+    copy_paths: dict[bytes, list[bytes]] = {}
+    for key, files in copies.items():
+        copy_paths.setdefault(originals.get(key, key)[1], []).extend(file.path for file in files)
     return PhotoIndex(
         photo_hashes=[photo_hash for photo_hash, _ in photos],
         content_hashes=[content_hash for _, content_hash in photos],
         aliases={alias: key[1] for alias, key in keys.items() if key in photos and alias != key[1]},
         paths=[file.path for file in photos.values()],
+        copy_paths=copy_paths,
         labels=[file.label for file in photos.values()],
         file_stamps=list(map(hash, photos.values())),
         skipped_paths=sorted(skipped_paths),

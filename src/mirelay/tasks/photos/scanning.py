@@ -3,11 +3,16 @@
 import functools
 import os
 import stat
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-from mirelay.tasks.data.selection import DataSelection, active_selection, get_active_review
+from mirelay.tasks.data.selection import (
+    DataSelection,
+    active_selection,
+    get_active_review,
+    iterate_ancestors,
+)
 from mirelay.tasks.photos.decoding import CLASS_PREFIX, SkipReason
 from mirelay.tasks.photos.exclusions import find_exclusion
 from mirelay.tasks.photos.hidden_files import is_marked_hidden
@@ -37,12 +42,18 @@ class Scan(NamedTuple):
     skipped_paths: list[SkippedPath]
 
 
+def format_stamp(status: os.stat_result) -> str:
+    """Editors can preserve the size and modification time, but not the change time."""
+    return f"{status.st_size} {status.st_mtime_ns} {status.st_ctime_ns}"
+
+
 def scan_directory(
     directory: Path,
     class_names: Sequence[str],
     *,
     is_contributed: bool = False,
     uses_earlier_rules: bool = False,
+    only_paths: Collection[bytes] | None = None,
 ) -> Scan:
     """List the files in a fixed order. With `class_names`, only those subdirectories are entered.
 
@@ -52,6 +63,7 @@ def scan_directory(
     The active `DataSelection` applies. Without one, `is_contributed` selects the default one.
     A library is refused, because its paths do not show what was deleted.
     `uses_earlier_rules` reproduces a committed secret dataset, from before two exclusions existed.
+    `only_paths` limits the scan to files that an earlier one listed, and reads no sidecar.
     """
     try:
         entries = _list_entries(os.fsencode(directory))
@@ -72,6 +84,7 @@ def scan_directory(
         labels=labels,
         is_contributed=is_contributed,
         uses_earlier_rules=uses_earlier_rules,
+        only_paths=only_paths,
     )
     labelled_names = {path.partition(b"/")[0] for path in get_active_review().labels}
     for entry in entries:
@@ -91,6 +104,7 @@ class _Scanner:
         labels: Mapping[str, int],
         is_contributed: bool,
         uses_earlier_rules: bool,
+        only_paths: Collection[bytes] | None,
     ) -> None:
         self.scan = Scan([], [])
         self._root = root
@@ -98,12 +112,17 @@ class _Scanner:
         self._is_contributed = is_contributed
         self._uses_earlier_rules = uses_earlier_rules
         self._selection = active_selection.get(DataSelection() if is_contributed else None)
+        self._visited_paths = None
+        if only_paths is not None:
+            self._visited_paths = {item for path in only_paths for item in iterate_ancestors(path)}
         self._load_sidecars = functools.cache(SidecarExclusions)
 
     def scan_tree(self, top_level_entry: os.DirEntry[bytes], label: int | None) -> None:
         stack = [(top_level_entry, top_level_entry.name)]
         while stack:
             entry, path = stack.pop()
+            if self._visited_paths is not None and path not in self._visited_paths:
+                continue
             absolute_path = self._root / os.fsdecode(path)
             try:
                 if is_directory := entry.is_dir(follow_symlinks=False):
@@ -116,18 +135,18 @@ class _Scanner:
                     children = reversed(_list_entries(entry.path))
                     stack.extend((child, path + b"/" + child.name) for child in children)
                 elif not reason:
-                    # Editors can preserve the size and modification time, but not the change time.
-                    status = entry.stat()
-                    stamp = f"{status.st_size} {status.st_mtime_ns} {status.st_ctime_ns}"
-                    reason = self._add_file(path, stamp, label)
+                    reason = self._add_file(path, format_stamp(entry.stat()), label)
             except OSError:
                 reason = SkipReason.UNREADABLE
             if reason:
                 self.scan.skipped_paths.append(SkippedPath(path, reason))
 
     def _add_file(self, path: bytes, stamp: str, label: int | None) -> SkipReason | None:
-        if self._selection and (name := self._selection.review.find_class_name(path, stamp)):
-            label = self._labels.get(normalize_class_name(name), label)
+        if self._selection:
+            name = self._selection.review.find_class_name(path, stamp)
+            if reason := self._selection.find_missing_consent(path, is_labelled=bool(name)):
+                return reason
+            label = self._labels.get(normalize_class_name(name), label) if name else label
         if label is None:
             return SkipReason.UNLABELLED
         self.scan.files.append(PhotoFile(path, stamp, label))
@@ -161,7 +180,7 @@ class _Scanner:
         if (reason := self._find_file_exclusion(target)) or self._selection is None:
             return reason
         path = Path(os.path.relpath(target, self._root)) if target.drive == link.drive else target
-        return self._selection.find_name_exclusion(
+        return self._selection.find_exclusion(
             self._root, os.fsencode(path.as_posix()), is_directory=False
         )
 
@@ -171,6 +190,8 @@ class _Scanner:
             return SkipReason.DELETED if path.name.startswith(".trashed-") else SkipReason.HIDDEN
         if reason := self._find_hidden_mark(path):
             return reason
+        if self._visited_paths is not None:
+            return None
         return self._load_sidecars(path.parent).find_exclusion(path, self._uses_earlier_rules)
 
     def _find_directory_reason(self, directory: Path) -> SkipReason | None:

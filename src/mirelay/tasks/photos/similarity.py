@@ -26,11 +26,16 @@ def compute_signature(pixels: Pixels) -> bytes:
 
 
 def find_originals(
-    signatures: Sequence[bytes], tries_conversions: bool = True, *, is_contributed: bool = False
+    signatures: Sequence[bytes],
+    tries_conversions: bool = True,
+    *,
+    is_contributed: bool = False,
+    reference_count: int | None = None,
 ) -> list[int]:
     """Return for each signature the index of the first original that it matches, or its own.
 
     A copy is never an original, so a slowly changing sequence does not collapse into one photo.
+    With `reference_count`, exactly that many leading signatures are originals.
     """
     cells = np.frombuffer(b"".join(signatures), np.uint8).reshape(-1, _GRID_SIDE**2, 3)
     # Thumbnails and stored signatures have no color profile, so each likely conversion is tried.
@@ -49,7 +54,7 @@ def find_originals(
     stops = np.searchsorted(sorted_means, means.max(axis=1) + _MAX_RMS_DIFFERENCE, "right").tolist()
     lows, highs = bands.min(axis=1)[..., None], bands.max(axis=1)[..., None]
     originals = np.arange(len(cells))
-    for index, (start, stop) in enumerate(zip(starts, stops, strict=True)):
+    for index, (start, stop) in enumerate(list(zip(starts, stops, strict=True))[:reference_count]):
         if originals[index] != index:
             continue
         window = sorted_bands[:, start:stop]
@@ -57,7 +62,8 @@ def find_originals(
         candidates = order[start:stop][
             band_errors.sum(axis=0) <= _BAND_COUNT * _MAX_RMS_DIFFERENCE**2
         ]
-        candidates = candidates[(candidates > index) & (originals[candidates] == candidates)]
+        candidates = candidates[candidates >= (reference_count or index + 1)]
+        candidates = candidates[originals[candidates] == candidates]
         if len(candidates):
             limit = min(_MAX_RMS_DIFFERENCE, _MAX_CONTRAST_SHARE * cells[index].std(axis=0).mean())
             limit = max(limit, _MIN_CONTRIBUTED_RMS_LIMIT) if is_contributed else limit

@@ -4,7 +4,8 @@ import json
 import os
 import re
 from abc import ABC, abstractmethod
-from collections.abc import Iterable, Iterator, Mapping
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -13,7 +14,13 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from mirelay.tasks.data.selection import get_active_review
+from mirelay.tasks.data.selection import (
+    EXAMPLE_ID_BYTES,
+    DataSelection,
+    active_selection,
+    compute_content_id,
+    get_active_review,
+)
 from mirelay.tasks.photos.decoding import SkipReason
 from mirelay.tasks.photos.scanning import SkippedPath, scan_directory
 from mirelay.tasks.sequences.options import RECORD_SUFFIXES
@@ -35,6 +42,11 @@ class Example(NamedTuple):
     def compute_hash(self) -> bytes:
         return blake3(b"".join(blake3(array.tobytes()).digest() for array in self)).digest()
 
+    def iterate_prefix_hashes(self) -> Iterator[bytes]:
+        """Yield the hash that it had after each earlier reply. Version 0.4.0 excluded by that."""
+        for length in np.flatnonzero(self.is_target[:-1] & ~self.is_target[1:]) + 1:
+            yield Example(self.tokens[:length], self.is_target[:length]).compute_hash()
+
 
 class UnusableError(Exception):
     """A file or record gives no example. The message is the reason, and quotes no content."""
@@ -49,6 +61,8 @@ class ExampleReader(ABC):
         self.examples: dict[bytes, Example] = {}
         self.skipped_items: list[SkippedPath] = []
         self.locations: dict[bytes, tuple[bytes, int]] = {}  # Each example's path and line number.
+        # By path and line number: what an exclusion of that item stores. Copies have an entry too.
+        self.content_ids = defaultdict[tuple[bytes, int], set[bytes]](set)
         self._byte_count, self._root, self._location = 0, Path(), (Path(), 0)
         self._tokenizer = load_tokenizer(processor_file)
         self._special_token_pattern = compile_special_tokens(self._tokenizer)
@@ -66,9 +80,19 @@ class ExampleReader(ABC):
                     paths.append(file_path)
                 else:
                     self._skip_item(file_path, f"not one of {', '.join(self.suffixes)}")
-        elif os.fsencode(path.name) in get_active_review().excluded_paths:
-            self._skip_item(paths.pop(), SkipReason.REVIEWED)
+        elif reason := active_selection.get(DataSelection()).find_user_exclusion(
+            os.fsencode(path.name)
+        ):
+            self._skip_item(paths.pop(), reason)
         self._read_files(paths)
+
+    def read_content_ids(self, path: Path) -> set[bytes]:
+        """Return the ids that exclude the content of one file. This discards all examples."""
+        self._root, self._byte_count = path.parent, 0
+        self.examples.clear()
+        self.content_ids.clear()
+        self._read_files([path] if path.suffix.lower() in self.suffixes else [])
+        return set[bytes]().union(*self.content_ids.values())
 
     def decode_tokens(self, tokens: Iterable[int]) -> str:
         return str(self._tokenizer.decode(list(map(int, tokens)))).strip()
@@ -101,14 +125,39 @@ class ExampleReader(ABC):
         if self._special_token_pattern.search(text):
             raise UnusableError("contains one of the tokenizer's special tokens")
 
+    def _get_location(self) -> tuple[bytes, int]:
+        path, line_number = self._location
+        return os.fsencode(path.relative_to(self._root).as_posix()), line_number
+
+    def _check_exclusion(self, parts: Sequence[str]) -> None:
+        """Refuse an item whose messages or lines continue, or begin, an excluded item's."""
+        hasher = blake3()
+        prefixes = [hasher.update(part.encode() + b"\0").digest() for part in parts]
+        self.content_ids[self._get_location()].update(
+            (compute_content_id(b"prefix", item) for item in prefixes),
+            (compute_content_id(b"whole", item) for item in prefixes[-1:]),
+        )
+        if (excluded_ids := get_active_review().excluded_ids) and (
+            any(compute_content_id(b"whole", item) in excluded_ids for item in prefixes)
+            or any(compute_content_id(b"prefix", item) in excluded_ids for item in prefixes[-1:])
+        ):
+            raise UnusableError(SkipReason.REVIEWED)
+
     def _add_example(self, example: Example) -> bool:
         """Return False for a copy of an earlier example."""
-        if get_active_review().is_excluded(digest := example.compute_hash()):
+        digest, review = example.compute_hash(), get_active_review()
+        ids = {digest[:EXAMPLE_ID_BYTES]}
+        if len(example.samples):  # The recording stays excluded with another transcript.
+            ids.add(compute_content_id(b"samples", example.samples.tobytes()))
+        self.content_ids[self._get_location()] |= ids
+        if review.excluded_ids and (
+            not review.excluded_ids.isdisjoint(ids)
+            or any(map(review.is_excluded, example.iterate_prefix_hashes()))
+        ):
             raise UnusableError(SkipReason.REVIEWED)
         if self.examples.setdefault(digest, example) is not example:
             return False
-        path, line_number = self._location
-        self.locations[digest] = os.fsencode(path.relative_to(self._root).as_posix()), line_number
+        self.locations[digest] = self._get_location()
         self._byte_count += sum(array.nbytes for array in example)
         if self._byte_count > _MAX_DATASET_BYTES:
             raise TaskError(

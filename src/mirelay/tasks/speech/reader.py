@@ -3,10 +3,12 @@
 import os
 import unicodedata
 from collections import defaultdict
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
 
+from mirelay.tasks.data.selection import compute_content_id
 from mirelay.tasks.pretrained.extras import require_extras
 from mirelay.tasks.sequences.examples import Example, ExampleReader, UnusableError, read_text
 from mirelay.tasks.sequences.options import AUDIO_SUFFIXES, SEQUENCE_SUFFIXES, SpeechOptions
@@ -32,6 +34,14 @@ class SpeechReader(ExampleReader):
         if path.is_file():
             raise TaskError(f"{path} is a file; expected a directory of recordings and transcripts")
         super().read_path(path.absolute())
+
+    def read_content_ids(self, path: Path) -> set[bytes]:
+        """A recording's transcript may be anywhere, so only its samples identify it."""
+        if path.suffix.lower() in AUDIO_SUFFIXES:
+            with suppress(UnusableError):
+                samples = decode_audio(path, self._options.max_seconds)
+                return {compute_content_id(b"samples", samples.tobytes())}
+        return set()
 
     def _read_files(self, paths: list[Path]) -> None:
         """A row can name only one of `paths`, so it reaches no excluded or outside file."""

@@ -1,0 +1,267 @@
+"""Ties each exclusion and label to the content of the files that it covers.
+
+A decision names a path. Its content is added here, so that it survives a move, and covers copies.
+"""
+
+import contextvars
+import functools
+import os
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+from blake3 import blake3
+from msgspec.structs import replace
+
+from mirelay.contributor.data_stamps import has_example_stamps
+from mirelay.contributor.selections import (
+    DecisionRecord,
+    Origin,
+    combine_records,
+    get_data_root,
+    get_record_key,
+    load_records,
+    relate_record,
+    update_record,
+)
+from mirelay.contributor.state import StateDirectory
+from mirelay.protocol.network import TaskSpecification
+from mirelay.tasks.data.selection import (
+    EXAMPLE_ID_BYTES,
+    DataSelection,
+    Exclusion,
+    Label,
+    RelatedSelection,
+    compute_content_id,
+    create_label,
+    matches_any_pattern,
+)
+from mirelay.tasks.photos.decoding import (
+    MAX_FILE_BYTES,
+    SkipReason,
+    create_thumbnail,
+    decode_thumbnail,
+)
+from mirelay.tasks.photos.identity import compute_content_hash
+from mirelay.tasks.photos.index import compute_photo_hash
+from mirelay.tasks.photos.options import PHOTO_OPTION_TYPES
+from mirelay.tasks.photos.scanning import PhotoFile, format_stamp, scan_directory
+from mirelay.tasks.photos.similarity import compute_signature
+from mirelay.tasks.sequences.options import SEQUENCE_SUFFIXES
+from mirelay.tasks.task import parse_options
+from mirelay.tasks.text.files import MAX_TEXT_BYTES, TEXT_SUFFIXES
+from mirelay.weights.parallel import get_core_count
+
+_ORIGIN_SAMPLE_COUNT = 16
+_MAX_THREAD_COUNT = 8
+# The file may be readable later, without a change of its stamp.
+_TEMPORARY_REASONS = (SkipReason.UNREADABLE, SkipReason.NO_HEIC_DECODER)
+
+_Contents = dict[bytes, Exclusion]  # By excluded path or pattern.
+
+
+def refresh_selection(
+    directory: StateDirectory, task: TaskSpecification, data_path: Path
+) -> DataSelection:
+    """Store the content that the decisions cover now, and return the selection of `data_path`."""
+    records, finished_rules = load_records(directory, data_path), None
+    # The user can exclude more while this reads files.
+    while records and finished_rules != (rules := _list_rules(records)):
+        if has_example_stamps(task) and data_path.exists():
+            # An empty context has no active selection.
+            contextvars.Context().run(_store_contents, directory, task, data_path, records)
+        records, finished_rules = load_records(directory, data_path), rules
+    return combine_records(records, data_path)
+
+
+def _list_rules(records: Mapping[str, DecisionRecord]) -> list[object]:
+    selections = (record.selection for record in records.values())
+    return [(item.exclude_patterns, item.review.excluded_paths) for item in selections]
+
+
+def store_origin(directory: StateDirectory, data_path: Path, files: Sequence[PhotoFile]) -> None:
+    step = max(1, len(files) // _ORIGIN_SAMPLE_COUNT)
+    sample = files[::step][:_ORIGIN_SAMPLE_COUNT] if data_path.is_dir() else ()
+    origin = Origin(bytes(get_data_root(data_path)), {f.path: _get_size(f.stamp) for f in sample})
+    update_record(directory, get_record_key(data_path), lambda item: item._replace(origin=origin))
+
+
+def read_contents(task: TaskSpecification, root: Path, files: Sequence[PhotoFile]) -> Exclusion:
+    """Return what identifies the examples of `files`, with an empty `path`."""
+    fields = msgspec.json.decode(task.options_json)
+    if task.name in PHOTO_OPTION_TYPES:
+        options = parse_options(task.name, fields, PHOTO_OPTION_TYPES[task.name])
+        read_photo = functools.partial(_read_photo, root, options.resolve_preset().image_size)
+        with ThreadPoolExecutor(min(get_core_count(), _MAX_THREAD_COUNT)) as executor:
+            return Exclusion(b"", frozenset()).add_contents(*executor.map(read_photo, files))
+    ids, readable_files = set[bytes](), []
+    if task.name in SEQUENCE_SUFFIXES:
+        from mirelay.tasks.sequences.readers import create_reader  # It needs extras.
+
+        reader = create_reader(task.name, fields)
+    for file in files:
+        path = root / os.fsdecode(file.path)
+        with suppress(OSError):
+            if task.name in SEQUENCE_SUFFIXES:
+                ids |= reader.read_content_ids(path)
+            elif path.suffix.lower() in TEXT_SUFFIXES:
+                with path.open("rb") as stream:
+                    ids.add(compute_content_id(b"file", stream.read(MAX_TEXT_BYTES)))
+            readable_files.append(file)
+    return Exclusion(b"", frozenset(ids), file_keys=frozenset(map(_get_file_key, readable_files)))
+
+
+def read_photo_id(path: Path) -> bytes:
+    return compute_content_hash(path.read_bytes())[:EXAMPLE_ID_BYTES]
+
+
+def _store_contents(
+    directory: StateDirectory,
+    task: TaskSpecification,
+    data_path: Path,
+    records: Mapping[str, DecisionRecord],
+) -> None:
+    root, own_key = get_data_root(data_path), get_record_key(data_path)
+
+    @functools.cache
+    def list_files() -> list[PhotoFile]:
+        if data_path.is_dir():
+            return scan_directory(data_path, ()).files
+        return [PhotoFile(os.fsencode(data_path.name), format_stamp(data_path.stat()), 0)]
+
+    def read_new_contents(
+        stored: Iterable[Exclusion], files: dict[bytes, list[PhotoFile]]
+    ) -> _Contents:
+        keys = {item.path: item.file_keys for item in stored}
+        return {
+            path: replace(read_contents(task, root, new_files), path=path)
+            for path, covered in files.items()
+            if (new_files := [f for f in covered if _get_file_key(f) not in keys.get(path, ())])
+        }
+
+    own = records.get(own_key, DecisionRecord(DataSelection()))
+    for key, record in records.items():
+        selection, related = record.selection, relate_record(key, record, data_path)
+        if related is None or not (selection.exclude_patterns or selection.review.exclusions):
+            continue
+        dropped_patterns = frozenset() if key == own_key else own.selection.dropped_patterns
+        by_pattern, by_path = _group_excluded_files(related, dropped_patterns, list_files())
+        pattern_contents = read_new_contents(selection.pattern_contents, by_pattern)
+        path_contents = read_new_contents(selection.review.exclusions, by_path)
+        if pattern_contents or path_contents:
+            update = functools.partial(_add_contents, pattern_contents, path_contents)
+            update_record(directory, key, update)
+    labels = {}
+    if data_path.is_dir() and any(item.selection.review.labels for item in records.values()):
+        old_labels = own.selection.review.labels
+        if labels := _locate_labels(root, list_files(), old_labels, records.values()):
+            update_record(directory, own_key, functools.partial(_add_labels, old_labels, labels))
+    origin = own.origin
+    is_origin_current = (
+        origin is not None
+        and not origin.successor_key
+        and origin.count_matching_files(root) == max(len(origin.file_sizes), data_path.is_dir())
+    )
+    if (own_key in records or labels) and not is_origin_current:
+        store_origin(directory, data_path, list_files())
+
+
+def _group_excluded_files(
+    related: RelatedSelection, dropped_patterns: frozenset[bytes], files: Iterable[PhotoFile]
+) -> tuple[dict[bytes, list[PhotoFile]], dict[bytes, list[PhotoFile]]]:
+    """Return the files of each `--exclude` pattern, and those of each path from the review."""
+    by_pattern = defaultdict[bytes, list[PhotoFile]](list)
+    by_path = defaultdict[bytes, list[PhotoFile]](list)
+    selection = related.selection
+    for file in files:
+        for path in related.translate_path(file.path):
+            for pattern in selection.exclude_patterns - dropped_patterns:
+                if matches_any_pattern(path, frozenset([pattern])):
+                    by_pattern[pattern].append(file)
+            for excluded_path in selection.review.find_excluded_ancestors(path):
+                by_path[excluded_path].append(file)
+    return by_pattern, by_path
+
+
+def _add_contents(
+    by_pattern: _Contents, by_path: _Contents, record: DecisionRecord
+) -> DecisionRecord:
+    """A decision that was revoked meanwhile is not stored again."""
+
+    def extend_all(items: Iterable[Exclusion], contents: _Contents) -> tuple[Exclusion, ...]:
+        return tuple(
+            item.add_contents(contents[item.path]) if item.path in contents else item
+            for item in items
+        )
+
+    selection = record.selection
+    stored = {item.path: item for item in selection.pattern_contents}
+    patterns = (
+        stored.get(pattern, Exclusion(pattern, frozenset()))
+        for pattern in sorted(selection.exclude_patterns)
+    )
+    review = replace(selection.review, exclusions=extend_all(selection.review.exclusions, by_path))
+    selection = replace(selection, pattern_contents=extend_all(patterns, by_pattern), review=review)
+    return record._replace(selection=selection)
+
+
+def _locate_labels(
+    root: Path,
+    files: Iterable[PhotoFile],
+    labels: Mapping[bytes, Label],
+    records: Iterable[DecisionRecord],
+) -> dict[bytes, Label]:
+    """Return new entries for `labels`: of moved, copied and retagged photos, and of missing ids."""
+    stored = [item for record in records for item in record.selection.review.labels.items()]
+    stored += labels.items()  # They have priority.
+    names_by_id = {label.photo_id: label.class_name for _, label in stored}
+    # A label of version 0.4.0 has no id.
+    names_by_stamp = {(path, label.stamp): label.class_name for path, label in stored}
+    paths, sizes = {path for path, _ in stored}, {_get_size(label.stamp) for _, label in stored}
+    new_labels = {}
+    for path, stamp, _ in files:
+        label, stamp = labels.get(path), create_label("", stamp).stamp
+        is_current = label is not None and label.stamp == stamp and label.photo_id
+        size_bytes = _get_size(stamp)
+        if is_current or size_bytes > MAX_FILE_BYTES or not (path in paths or size_bytes in sizes):
+            continue
+        with suppress(OSError):
+            photo_id = read_photo_id(root / os.fsdecode(path))
+            if name := names_by_id.get(photo_id) or names_by_stamp.get((path, stamp)):
+                new_labels[path] = Label(name, stamp, photo_id)
+    return new_labels
+
+
+def _add_labels(
+    old_labels: Mapping[bytes, Label], new_labels: Mapping[bytes, Label], record: DecisionRecord
+) -> DecisionRecord:
+    review = record.selection.review
+    if review.labels != old_labels:  # The user has labelled meanwhile. The next call repeats this.
+        return record
+    review = replace(review, labels={**old_labels, **new_labels})
+    return record._replace(selection=replace(record.selection, review=review))
+
+
+def _read_photo(root: Path, image_size: int, file: PhotoFile) -> Exclusion:
+    path, keys = root / os.fsdecode(file.path), frozenset([_get_file_key(file)])
+    thumbnail = create_thumbnail(path, image_size)
+    if isinstance(thumbnail, SkipReason):
+        return Exclusion(
+            b"", frozenset(), file_keys=frozenset() if thumbnail in _TEMPORARY_REASONS else keys
+        )
+    pixels = decode_thumbnail(thumbnail)
+    ids = {compute_photo_hash(pixels)[:EXAMPLE_ID_BYTES]}
+    with suppress(OSError):
+        ids.add(read_photo_id(path))
+    return Exclusion(b"", frozenset(ids), frozenset([compute_signature(pixels)]), keys)
+
+
+def _get_file_key(file: PhotoFile) -> bytes:
+    return blake3(file.stamp.encode() + b" " + file.path).digest(EXAMPLE_ID_BYTES)
+
+
+def _get_size(stamp: str) -> int:
+    return int(stamp.partition(" ")[0])

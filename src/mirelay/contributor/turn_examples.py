@@ -1,0 +1,147 @@
+"""Checks the examples of a result against the current decisions and files, before it is sent."""
+
+from __future__ import annotations
+
+import os
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import msgspec
+import numpy as np
+
+from mirelay.contributor.data_stamps import read_data_stamps
+from mirelay.contributor.decision_contents import refresh_selection
+from mirelay.contributor.selections import load_selection, read_decision_stamps
+from mirelay.contributor.state import StateDirectory
+from mirelay.contributor.submission import SelfCheckError
+from mirelay.protocol.network import TaskSpecification
+from mirelay.tasks.custom.pinning import load_pinned_task
+from mirelay.tasks.data.example_ids import AliasedDataset, list_example_ids
+from mirelay.tasks.data.selection import DataSelection
+from mirelay.tasks.photos.exclusions import find_exclusion
+from mirelay.tasks.photos.options import PHOTO_OPTION_TYPES
+from mirelay.tasks.photos.scanning import scan_directory
+from mirelay.tasks.task import Dataset, ExampleIds, TaskError
+
+if TYPE_CHECKING:
+    from mirelay.contributor.trainer import Trainer
+
+
+class _Approval(msgspec.Struct, frozen=True):
+    """The examples stay allowed while the decisions and these files are unchanged."""
+
+    ids: ExampleIds
+    selection: DataSelection
+    stamps: frozenset[int]
+    paths: list[bytes] | None  # Of `stamps`, if the dataset knows them.
+
+
+class TurnExampleCheck:
+    """Each call blocks, and any thread may make it."""
+
+    def __init__(self, directory: StateDirectory, task: TaskSpecification, data_path: Path) -> None:
+        self._directory, self._task, self._data_path = directory, task, data_path
+        self._approval: _Approval | None = None
+        self._loaded: tuple[object, DataSelection] = None, DataSelection()  # With its stamps.
+        self._directory_stamps: object = None  # At the last `refresh_selection`.
+
+    def refresh_selection(self) -> DataSelection:
+        stamps = self._read_directory_stamps()
+        selection = refresh_selection(self._directory, self._task, self._data_path)
+        self._directory_stamps = stamps
+        return selection
+
+    def require_allowed_examples(self, ids: ExampleIds, trainer: Trainer | None) -> None:
+        """Raise `SelfCheckError` unless a new load of DATA would yield all of `ids`.
+
+        That load is omitted if nothing has changed since the last one, or since that of `trainer`.
+        """
+        try:
+            stamps = self._read_directory_stamps()
+            if stamps is None or stamps != self._directory_stamps:
+                self.refresh_selection()  # An excluded directory may have received a copy.
+            if self._approval is not None and self._is_current(self._approval, ids):
+                return
+            if trainer is not None:
+                approval = _approve_examples(
+                    ids, trainer.dataset, trainer.selection, trainer.data_stamps
+                )
+                if self._is_current(approval, ids):
+                    self._approval = approval
+                    return
+            approval = self._load_examples(ids)
+            while approval.selection != self._read_selection():  # It changed during the load.
+                approval = self._load_examples(ids)
+            if not np.isin(ids, approval.ids).all():
+                raise SelfCheckError("You have excluded, changed or removed one of its examples.")
+            self._approval = approval
+        except (TaskError, OSError) as error:
+            raise SelfCheckError(f"Its examples are no longer selected: {error}") from error
+
+    def _load_examples(self, ids: ExampleIds) -> _Approval:
+        task = load_pinned_task(self._task, None)
+        selection = self.refresh_selection()
+        with selection.activate():
+            stamps = read_data_stamps(self._task, self._data_path)
+            dataset = getattr(task, "load_contributed_dataset", task.load_dataset)(self._data_path)
+        return _approve_examples(ids, dataset, selection, stamps)
+
+    def _read_directory_stamps(self) -> dict[str, int] | None:
+        """They change with each new photo, and cost far less than a scan. Other files can grow."""
+        if self._task.name not in PHOTO_OPTION_TYPES:
+            return None
+        selection, stamps = self._read_selection(), {}
+        selections = [selection, *(item.selection for item in selection.related_selections)]
+        if any(item.exclude_patterns or item.review.exclusions for item in selections):
+            for parent, names, _ in os.walk(self._data_path):
+                stamps[parent] = Path(parent).stat().st_mtime_ns
+                names[:] = [name for name in names if not find_exclusion(Path(parent, name))]
+        return stamps
+
+    def _read_selection(self) -> DataSelection:
+        if (stamps := read_decision_stamps(self._directory)) != self._loaded[0]:
+            self._loaded = stamps, load_selection(self._directory, self._data_path)
+        return self._loaded[1]
+
+    def _is_current(self, approval: _Approval, ids: ExampleIds) -> bool:
+        selection = self._read_selection()
+        if _get_exclusions(selection) != _get_exclusions(approval.selection):
+            return False
+        if not np.isin(ids, approval.ids).all():
+            return False
+        with selection.activate():
+            if approval.paths is None:
+                return approval.stamps <= read_data_stamps(self._task, self._data_path)
+            # A scan of a whole photo collection can outlast a slot.
+            names = msgspec.json.decode(self._task.options_json).get("class_names", ())
+            scan = scan_directory(
+                self._data_path, names, is_contributed=True, only_paths=approval.paths
+            )
+        return approval.stamps <= set(map(hash, scan.files))
+
+
+def _approve_examples(
+    ids: ExampleIds, dataset: Dataset, selection: DataSelection, stamps: frozenset[int]
+) -> _Approval:
+    """`dataset` was loaded under `selection`, from the files that have `stamps`."""
+    allowed_ids = dataset_ids = list_example_ids(dataset)
+    if isinstance(dataset, AliasedDataset):
+        aliases, example_ids = dataset.get_example_aliases()
+        allowed_ids = np.concatenate([dataset_ids, aliases])
+        is_read = np.isin(dataset_ids, np.concatenate([ids, example_ids[np.isin(aliases, ids)]]))
+    else:
+        is_read = np.isin(dataset_ids, ids)
+    if (file_stamps := getattr(dataset, "file_stamps", None)) is not None:
+        stamps = frozenset(file_stamps[is_read].tolist())
+    paths = getattr(dataset, "file_paths", None)
+    paths = paths and [paths[index] for index in np.flatnonzero(is_read)]
+    return _Approval(np.intersect1d(ids, allowed_ids), selection, stamps, paths)
+
+
+def _get_exclusions(selection: DataSelection) -> object:
+    """The result changes with whatever can exclude a copy of a file."""
+    selections = [selection, *(item.selection for item in selection.related_selections)]
+    return (
+        selection.review.excluded_ids,
+        [(item.exclude_patterns, item.review.excluded_paths) for item in selections],
+    )

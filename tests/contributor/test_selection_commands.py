@@ -1,0 +1,65 @@
+"""The commands store and confirm a selection before anything can train on it."""
+
+from unittest.mock import AsyncMock, MagicMock
+
+import click
+import pytest
+from click.testing import CliRunner
+
+from mirelay.cli.contributor import contribute
+from mirelay.cli.service import install
+from mirelay.cli.sessions import Session
+from mirelay.contributor.state import StateDirectory
+from mirelay.protocol.signing import SigningKey
+from mirelay.storage.keys import save_key
+from tests.contributor.selection_workspace import TASK
+from tests.contributor.selection_workspace import workspace as workspace
+from tests.tasks.photo_files import write_photos
+
+
+@pytest.fixture
+def run_command(workspace, monkeypatch):
+    write_photos(workspace.root / "cat/Kids", [1])
+    save_key(SigningKey.generate(), workspace.state.key_path)
+    client = MagicMock()
+    client.__aenter__.return_value.get_genesis.return_value.task = TASK
+    client.__aexit__.return_value = False
+    monkeypatch.setattr(StateDirectory, "load_invite", lambda _: None)
+    monkeypatch.setattr(StateDirectory, "create_client", lambda _: client)
+    arguments = [str(workspace.root), "--directory", str(workspace.state.path)]
+    return lambda command, *options: CliRunner().invoke(command, [*arguments, *options])
+
+
+@pytest.fixture
+def manager(monkeypatch):
+    """That of an installed service."""
+    monkeypatch.setattr("mirelay.cli.service.create_manager", lambda _: manager)
+    manager = MagicMock()
+    return manager
+
+
+def test_pending_turn_does_not_omit_the_question(run_command, monkeypatch):
+    async def find_pending_turn(session, *_, **__):
+        session._has_pending_turn = session._is_training = True
+        return TASK
+
+    monkeypatch.setattr(Session, "verify_contribution", find_pending_turn)
+    monkeypatch.setattr(Session, "take_turns", take_turns := AsyncMock())
+    monkeypatch.setattr("mirelay.cli.data_selection._has_terminal", lambda: True)
+    monkeypatch.setattr(click, "confirm", lambda *_, **__: False)
+    assert "No directory is confirmed" in run_command(contribute).output
+    assert not take_turns.called
+
+
+def test_exclusion_precedes_the_stop_of_the_service(workspace, run_command, manager, monkeypatch):
+    labels_at_stop = []
+    manager.uninstall_service.side_effect = lambda: labels_at_stop.append(workspace.list_labels())
+    monkeypatch.setattr(Session, "verify_contribution", AsyncMock(side_effect=click.Abort))
+    assert run_command(install, "--exclude", "Kids").exit_code == 1
+    assert (labels_at_stop, manager.install_service.call_count) == ([{}], 1)
+
+
+def test_mistyped_exclusion_keeps_the_service(run_command, manager, monkeypatch):
+    monkeypatch.setattr(Session, "verify_contribution", AsyncMock(return_value=TASK))
+    assert "'Kdis' matches no path" in run_command(install, "--exclude", "Kdis").output
+    assert not manager.uninstall_service.called
