@@ -13,8 +13,8 @@ from mirelay.protocol.pay import LEVEL_MICROS
 from mirelay.tasks.metric.factor import create_diagonal_factor
 from mirelay.tasks.metric.metric import Metric, TensorMetric, create_euclidean_metric
 from mirelay.tasks.training.runner import ModelRunner
-from mirelay.validation.delta_history import DeltaHistory
-from mirelay.validation.scoring import Measurement, measure_turn
+from mirelay.validation.delta_history import FILTERED_POWER, WHITENED_POWER, DeltaHistory
+from mirelay.validation.scoring import Measurement, filter_delta, measure_turn
 from mirelay.validation.secret_gradient import compute_secret_gradient
 from tests.tasks.example_tasks import MaskedAutoencoderTask, VectorDataset
 from tests.validation.growing_chain import GrowingChain
@@ -22,7 +22,6 @@ from tests.validation.offline_chain import ClusterDataset, ClusterTask
 from tests.validator.random_chain import RandomChain
 
 MEASUREMENT = Measurement(
-    sketch=None,
     cosine=0.1,
     span_cosine=0.1,
     slope=3.0,
@@ -99,10 +98,12 @@ def test_deltas_of_sgd_are_new_although_they_share_their_steepest_direction(
     metric = Metric(manifest, {"weight": TensorMetric(columns=columns)})
     deltas = np.random.default_rng(0).standard_normal((2, len(curvatures)), np.float32)
     deltas[:, 0] = 100
-    history = DeltaHistory(len(curvatures), 0, is_filtered=is_filtered)
-    first, second = (history.create_sketch(metric, delta).whitened for delta in deltas)
+    history = DeltaHistory(len(curvatures), 0)
+    power = FILTERED_POWER if is_filtered else WHITENED_POWER
+    first, second = (history.create_sketch(metric, delta).directions[power] for delta in deltas)
     assert np.corrcoef(first, second)[0, 1] == pytest.approx(expected_cosine, abs=0.1)
-    assert np.linalg.norm(first) == pytest.approx(1e4, rel=0.01)
+    scored = filter_delta(metric, deltas[0]) if is_filtered else deltas[0]
+    assert metric.compute_norm(torch.from_numpy(scored)) == pytest.approx(1e4, rel=0.01)
 
 
 class RareErrorDataset(ClusterDataset):

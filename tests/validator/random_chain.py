@@ -15,6 +15,7 @@ from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.secret_gradient import SecretGradient
 from mirelay.validation.secret_sample import HashedWeights
 from mirelay.validator.audits import Auditor
+from mirelay.validator.delta_recorder import DeltaRecorder
 from mirelay.validator.lost_versions import LostVersions
 from tests.ledger.driver import OPERATOR, WINDOW_MS, LedgerDriver
 
@@ -53,14 +54,17 @@ class RandomChain:
         self.runner, self.secret_data = ModelRunner(_LinearTask()), _SignDataset()
         self._weights = {self.state.head.weights_hash: self.runner.create_initial_weights(0)}
         self.metric = create_euclidean_metric(self.runner.manifest)
-        self.path, self.read_versions = directory / "deltas.sqlite", []
+        self.path, self.read_versions = directory / "sketches.sqlite", []
         self.lost_versions, self.archived_count = (), 1
+        self.recent, self.failed_versions = SimpleNamespace(size_bytes=1), []
 
     async def get_versions(self, start, count):
         return self.state.versions[start : start + count]
 
     async def get_weights(self, version, weights_hash):
         if version in self.lost_versions:
+            if weights_hash:
+                self.failed_versions.append(version)  # A real download would time out.
             raise NetworkUnavailableError(f"No replica serves version {version}")
         self.read_versions.append(version)
         return HashedWeights(weights_hash, self._weights[self.state.versions[version].weights_hash])
@@ -77,10 +81,13 @@ class RandomChain:
     def create_generator(self, *labels):
         return np.random.default_rng(0)
 
+    def create_recorder(self):
+        return DeltaRecorder(self, lambda *_: self, LostVersions(self), self.path, seed=0)
+
     async def start_auditor(self):
-        auditor = Auditor(self, self, LostVersions(self), self.path, seed=0)
-        await auditor.record_versions(self.state.head.version, self.metric)
-        return auditor
+        self.recorder = self.create_recorder()
+        await self.recorder.record_versions(self.state.head.version, self.metric)
+        return Auditor(self.recorder)
 
     def draw_delta(self, slope=0.02):
         delta = self._generator.standard_normal(_PARAMETER_COUNT, np.float32)

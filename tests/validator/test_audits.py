@@ -34,19 +34,22 @@ async def test_no_combination_of_undone_deltas_is_paid(chain, event):
 
 
 @pytest.mark.parametrize("optimizer", ["task", "muon"])
-async def test_filtered_score_replays_the_history_into_its_own_file(chain, optimizer):
+async def test_change_to_a_filtered_score_needs_no_replay(chain, optimizer):
     deltas, auditor = chain.append_versions(60), await chain.start_auditor()
     recipe = RecipeSettings(optimizer=optimizer, learning_rate=0.01)
+    chain.read_versions.clear()
     assert await chain.score_delta(auditor, sum(deltas[:30]), recipe) == 0
+    assert chain.read_versions == []
     assert await chain.score_delta(auditor, chain.draw_delta(), recipe) > 0
-    assert chain.path.with_name("deltas-filtered.sqlite").exists()
 
 
 async def test_history_keeps_only_the_newest_directions(chain, monkeypatch):
     monkeypatch.setattr(delta_history, "_KEPT_DIRECTION_COUNT", 20)
     deltas, auditor = chain.append_versions(100), await chain.start_auditor()
     with closing(sqlite3.connect(chain.path)) as database:
-        query = "SELECT count(direction), count(signature) FROM deltas"
+        query = (
+            "SELECT (SELECT count(DISTINCT version) FROM directions), count(signature) FROM deltas"
+        )
         assert database.execute(query).fetchone() == (20, 100)
     assert await chain.score_delta(auditor, deltas[0]) == 0
 
@@ -89,7 +92,8 @@ async def test_sibling_of_an_undone_first_version_is_paid(chain):
 
 async def test_restart_replays_only_the_new_versions(chain):
     chain.append_versions(70)
-    assert not (await chain.start_auditor()).is_replaying
+    await chain.start_auditor()
+    assert not chain.recorder.is_replaying
     chain.append_versions(2)
     chain.read_versions.clear()
     await chain.start_auditor()

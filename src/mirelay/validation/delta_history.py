@@ -3,120 +3,137 @@
 import heapq
 import math
 import sqlite3
+import zlib
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
-from torch.utils.dlpack import from_dlpack
 
 from mirelay.tasks.metric.metric import Metric
 from mirelay.weights.model_weights import FloatArray
 
-RECENT_VERSION_COUNT = 16
 MAX_UNDONE_COUNT = 256
+# The metric is public, so a copy can be multiplied by any power of it. These span the others.
+METRIC_POWERS = (0.0, -0.5, 0.5, 1.0)
+FILTERED_POWER, WHITENED_POWER = -0.5, 0.5
 
-_FILTERED_VERSION_COUNT = 448  # A turn applies little of that direction, so it stays downhill.
-_KEPT_DIRECTION_COUNT = 512  # Each has 33 kB. An older one is recomputed if it is undone.
+_COMPARED_VERSION_COUNT = 448  # Turns apply little of the flat directions, which stay downhill.
+_KEPT_DIRECTION_COUNT = 512  # Each has 131 kB. An older one is recomputed if it is undone.
 _SKETCH_SIZE = 16384
 _SIGNATURE_BIT_COUNT = 512
 _PARAMETERS_PER_DIRECTION = 16  # A longer basis would span every delta of a very small model.
+# `signature` is NULL until the version has been read. `checksum` includes the seed and `is_undone`.
 _SCHEMA = """
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = NORMAL;
     CREATE TABLE IF NOT EXISTS seeds (id INTEGER PRIMARY KEY, seed);
     CREATE TABLE IF NOT EXISTS deltas (
-        version INTEGER PRIMARY KEY, weights_hash, is_undone, signature, direction
+        version INTEGER PRIMARY KEY, weights_hash, is_undone, signature, checksum
     );
-    CREATE INDEX IF NOT EXISTS signatures ON deltas (is_undone, version, signature);
-    CREATE INDEX IF NOT EXISTS directions ON deltas (is_undone, version)
-        WHERE direction IS NOT NULL;
+    CREATE INDEX IF NOT EXISTS unread ON deltas (version) WHERE signature IS NULL;
+    CREATE INDEX IF NOT EXISTS undone ON deltas (version) WHERE is_undone = 1;
+    CREATE TABLE IF NOT EXISTS directions (
+        version, power, checksum, direction, PRIMARY KEY (version, power)
+    );
 """
 
 
 class Sketch(NamedTuple):
-    whitened: FloatArray
-    """Inner products of these vectors estimate those of the metric."""
+    directions: Mapping[float, FloatArray]
+    """By power of the metric: the count sketch of the delta times that power, with norm 1."""
     signature: bytes
-    """The signs of random projections. They depend neither on the metric nor on the scale."""
+    """For each of `METRIC_POWERS`, the signs of random projections of that product."""
 
 
 class DeltaHistory:
     """`seed` must be secret, because a small change can cancel a known projection.
 
     An existing file keeps its seed. With a file, the memory does not grow with the versions.
+    Reading a damaged row raises `sqlite3.DatabaseError`.
     """
 
-    def __init__(
-        self,
-        parameter_count: int,
-        seed: int,
-        path: Path | str = ":memory:",
-        is_filtered: bool = False,
-    ) -> None:
-        self.is_filtered = is_filtered
-        self._recent_count = _FILTERED_VERSION_COUNT if is_filtered else RECENT_VERSION_COUNT
-        self._database = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
+    def __init__(self, parameter_count: int, seed: int, path: Path | str = ":memory:") -> None:
+        self.max_basis_size = parameter_count // _PARAMETERS_PER_DIRECTION
+        self._database = sqlite3.connect(
+            path, isolation_level=None, check_same_thread=False, cached_statements=0
+        )
         self._database.executescript(_SCHEMA)
         self._database.execute("INSERT OR IGNORE INTO seeds VALUES (0, ?)", (seed,))
-        (seed,) = self._database.execute("SELECT seed FROM seeds").fetchone()
-        self._signs = 2 * np.random.default_rng(seed).integers(0, 2, parameter_count, np.int8) - 1
+        query = "SELECT abs(CAST(ifnull(seed, 0) AS INTEGER)) FROM seeds"
+        (self._seed,) = self._database.execute(query).fetchone()
+        generator = np.random.default_rng(self._seed)
+        self._signs = 2 * generator.integers(0, 2, parameter_count, np.int8) - 1
         self._gradient: tuple[Metric, FloatArray, FloatArray] | None = None
 
     def close(self) -> None:
         self._database.close()
 
-    def derive_direction(self, metric: Metric, delta: FloatArray) -> FloatArray:
-        """Return the direction that is scored, which has the norm of `delta`.
+    def create_sketch(
+        self, metric: Metric, delta: FloatArray, powers: Sequence[float] = METRIC_POWERS
+    ) -> Sketch:
+        directions, signature = {}, b""
+        for power in powers:
+            vector = metric.multiply_vector(delta, power).numpy() if power else delta
+            projection = self.project_vector(vector).astype(np.float64)
+            directions[power] = (projection / (np.linalg.norm(projection) or 1)).astype(np.float32)
+            signature += self.create_signature(vector)
+        return Sketch(directions, signature)
 
-        A few steep directions, common to all turns, dominate a delta of SGD or Muon. The inverse
-        metric exposes what its examples add (journal/plateau-pay.md).
-        """
-        if not self.is_filtered:
-            return delta
-        direction, norm = metric.multiply_vector(delta, -1), metric.compute_norm(from_dlpack(delta))
-        return direction.mul_(norm / (metric.compute_norm(direction) or 1)).numpy()
+    def create_signature(self, vector: FloatArray) -> bytes:
+        return np.packbits(self.project_vector(vector, _SIGNATURE_BIT_COUNT) > 0).tobytes()
 
-    def create_sketch(self, metric: Metric, delta: FloatArray) -> Sketch:
-        signature = np.packbits(self._project_vector(delta, _SIGNATURE_BIT_COUNT) > 0).tobytes()
-        whitened = metric.multiply_vector(self.derive_direction(metric, delta), 0.5)
-        return Sketch(self._project_vector(whitened.numpy()), signature)
+    def project_vector(self, vector: FloatArray, size: int = _SKETCH_SIZE) -> FloatArray:
+        """Return a count sketch, which is exact for a vector of at most `size` elements."""
+        size, signed = min(size, len(vector)), vector * self._signs
+        remainder = len(vector) % size
+        result: FloatArray = signed[remainder:].reshape(-1, size).sum(axis=0)
+        result[:remainder] += signed[:remainder]
+        return result
 
     def project_gradient(self, metric: Metric, gradient: FloatArray) -> FloatArray:
-        """Return a vector whose product with `Sketch.whitened` estimates that with the delta."""
+        """Return a vector whose product with a whitened delta's sketch estimates their slope."""
         cached = self._gradient
         if not (cached and cached[0] is metric and cached[1] is gradient):
-            whitened = metric.multiply_vector(gradient, -0.5).numpy()
-            cached = self._gradient = metric, gradient, self._project_vector(whitened)
+            whitened = metric.multiply_vector(gradient, -WHITENED_POWER).numpy()
+            cached = self._gradient = metric, gradient, self.project_vector(whitened)
         return cached[2]
 
-    def add_sketch(
-        self, version: int, sketch: Sketch, weights_hash: str = "", *, is_undone: bool = False
-    ) -> None:
-        direction = (sketch.whitened / (np.linalg.norm(sketch.whitened) or 1)).astype(np.float16)
+    def add_version(self, version: int, weights_hash: str = "", *, is_undone: bool = False) -> None:
+        """Add the next version. It is unread until `add_sketch` is called for it."""
         self._database.execute(
-            "INSERT OR REPLACE INTO deltas VALUES (?, ?, ?, ?, ?)",
-            (version, weights_hash, is_undone, sketch.signature, direction.tobytes()),
-        )
-        self._database.execute(
-            "UPDATE deltas SET direction = NULL "
-            "WHERE direction IS NOT NULL AND is_undone = 0 AND version <= ?",
-            (version - _KEPT_DIRECTION_COUNT,),
+            "INSERT INTO deltas VALUES (?, ?, ?, NULL, ?)",
+            (version, weights_hash, is_undone, self._compute_checksum(version, b"") + is_undone),
         )
 
-    def list_incomplete_versions(self, parent_version: int) -> list[tuple[int, bool]]:
-        """Return `(version, is_undone)` for each deleted direction that `load_basis` may read."""
-        return self._database.execute(
-            "SELECT version, is_undone FROM deltas WHERE direction IS NULL "
-            "AND (is_undone = 1 OR version BETWEEN ? AND ?) ORDER BY version",
-            (parent_version - self._recent_count + 1, parent_version),
-        ).fetchall()
+    def add_sketch(self, version: int, sketch: Sketch) -> None:
+        for power, direction in sketch.directions.items():
+            data = direction.astype(np.float16).tobytes()
+            self._database.execute(
+                "INSERT OR REPLACE INTO directions VALUES (?, ?, ?, ?)",
+                (version, power, self._compute_checksum((version, power), data), data),
+            )
+        self._database.execute(
+            "UPDATE deltas SET signature = ?, checksum = ? + is_undone WHERE version = ?",
+            (sketch.signature, self._compute_checksum(version, sketch.signature), version),
+        )
+        self._database.execute(
+            "DELETE FROM directions WHERE version <= ? "
+            "AND version NOT IN (SELECT version FROM deltas WHERE is_undone = 1)",
+            (version - _KEPT_DIRECTION_COUNT,),
+        )
 
     def mark_undone(self, first_version: int, last_version: int) -> None:
         """An undone delta keeps its pay, and it can improve the model again at any later time."""
         self._database.execute(
-            "UPDATE deltas SET is_undone = 1 WHERE version BETWEEN ? AND ?",
+            "UPDATE deltas SET is_undone = 1, checksum = checksum + 1 "
+            "WHERE is_undone = 0 AND version BETWEEN ? AND ?",
             (first_version, last_version),
         )
+
+    def delete_version(self, version: int) -> None:
+        self._database.execute("DELETE FROM directions WHERE version = ?", (version,))
+        self._database.execute("DELETE FROM deltas WHERE version = ?", (version,))
 
     def find_last_version(self) -> tuple[int, str] | None:
         """Return the highest version and its `weights_hash`."""
@@ -124,45 +141,74 @@ class DeltaHistory:
         row: tuple[int, str] | None = self._database.execute(query).fetchone()
         return row
 
-    def delete_version(self, version: int) -> None:
-        self._database.execute("DELETE FROM deltas WHERE version = ?", (version,))
+    def list_undone_versions(self) -> list[int]:
+        return self._list_versions("SELECT version FROM deltas WHERE is_undone = 1")
 
-    def estimate_max_cosine(self, sketch: Sketch, parent_version: int) -> float:
-        """Return the largest absolute Euclidean cosine with the delta of any earlier version."""
-        nearest = self._find_nearest(sketch, parent_version, 1, is_undone_only=False)
-        return math.cos(math.pi * nearest[0][0]) if nearest else 0.0
+    def list_unread_versions(self) -> list[int]:
+        return self._list_versions("SELECT version FROM deltas WHERE signature IS NULL")
 
-    def load_basis(self, sketch: Sketch, parent_version: int) -> FloatArray:
-        """Return unit rows for the latest deltas, and for the undone ones nearest to `sketch`."""
-        max_count = len(self._signs) // _PARAMETERS_PER_DIRECTION
-        undone_count = min(MAX_UNDONE_COUNT, max_count)
-        undone = self._find_nearest(sketch, parent_version, undone_count, is_undone_only=True)
-        recent = range(parent_version, 0, -1)[: min(self._recent_count, max_count)]
-        versions = [*recent, *(version for _, version in undone)]
-        query = f"SELECT direction FROM deltas WHERE version IN ({','.join('?' * len(versions))})"
-        data = b"".join(row[0] or b"" for row in self._database.execute(query, versions))
-        return np.frombuffer(data, np.float16).astype(np.float32).reshape(-1, len(sketch.whitened))
+    def list_incomplete_versions(self, parent_version: int, min_power_count: int = 1) -> list[int]:
+        """Return those that are unread, or compared by direction with too few powers stored."""
+        versions = self._list_versions(
+            "SELECT version FROM (SELECT version FROM deltas WHERE is_undone = 1 "
+            "UNION SELECT version FROM deltas WHERE version BETWEEN ? AND ?) AS compared "
+            "WHERE (SELECT count(*) FROM directions WHERE version = compared.version) < ?",
+            (parent_version - _COMPARED_VERSION_COUNT + 1, parent_version, min_power_count),
+        )
+        versions += self.list_unread_versions()
+        return sorted({version for version in versions if version <= parent_version})
 
-    def _find_nearest(
-        self, sketch: Sketch, parent_version: int, count: int, *, is_undone_only: bool
-    ) -> list[tuple[float, int]]:
-        """Return each version's angle to `sketch` or to its negation, as a share of pi."""
-        signature = int.from_bytes(sketch.signature)
+    def list_recent_versions(self, parent_version: int) -> range:
+        """Return the versions whose directions an audit compares, newest first."""
+        return range(parent_version, 0, -1)[: min(_COMPARED_VERSION_COUNT, self.max_basis_size)]
+
+    def find_nearest_undone(self, signature: bytes, parent_version: int) -> dict[int, float]:
+        """Return the estimated absolute cosines of the undone versions that have the largest."""
+        cosines = self._estimate_cosines(signature, parent_version, "is_undone = 1")
+        count = min(MAX_UNDONE_COUNT, self.max_basis_size)
+        return {version: cosine for cosine, version in heapq.nlargest(count, cosines)}
+
+    def estimate_max_cosine(self, signature: bytes, parent_version: int) -> float:
+        """Return the largest absolute Euclidean cosine with any power of any earlier delta."""
+        query = "SELECT count(*) = ifnull(max(version), 0) FROM deltas"
+        if self._database.execute(query).fetchone() != (1,):
+            raise sqlite3.DatabaseError("the table deltas lacks a version")
+        return max(self._estimate_cosines(signature, parent_version, "TRUE"), default=(0.0, 0))[0]
+
+    def load_directions(self, versions: Iterable[int], power: float) -> dict[int, FloatArray]:
+        """Return the stored ones, by version."""
+        query = (
+            "SELECT checksum, CAST(ifnull(direction, '') AS BLOB) FROM directions "
+            "WHERE version = ? AND power = ?"
+        )
+        directions = {}
+        for version in versions:
+            for checksum, data in self._database.execute(query, (version, power)).fetchall():
+                if checksum != self._compute_checksum((version, power), data):
+                    raise sqlite3.DatabaseError(f"a direction of version {version} is damaged")
+                directions[version] = np.frombuffer(data, np.float16).astype(np.float32)
+        return directions
+
+    def _estimate_cosines(
+        self, signature: bytes, parent_version: int, condition: str
+    ) -> Iterable[tuple[float, int]]:
+        bits, size = int.from_bytes(signature), len(signature)
         bit_count = min(_SIGNATURE_BIT_COUNT, len(self._signs))
         rows = self._database.execute(
-            "SELECT signature, version FROM deltas WHERE is_undone IN (?, 1) AND version <= ?",
-            (is_undone_only, parent_version),
+            "SELECT version, is_undone = 1, CAST(ifnull(signature, '') AS BLOB), checksum "
+            f"FROM deltas WHERE {condition} AND version <= ?",
+            (parent_version,),
         )
-        angles = (
-            ((signature ^ int.from_bytes(other)).bit_count() / bit_count, version)
-            for other, version in rows
-        )
-        return heapq.nsmallest(count, ((min(item, 1 - item), version) for item, version in angles))
+        for version, is_undone, data, checksum in rows:
+            if checksum != self._compute_checksum(version, data) + bool(is_undone):
+                raise sqlite3.DatabaseError(f"the signature of version {version} is damaged")
+            others = (int.from_bytes(data[start:][:size]) for start in range(0, len(data), size))
+            angles = [math.pi * (bits ^ other).bit_count() / bit_count for other in others]
+            if angles:
+                yield max(abs(math.cos(angle)) for angle in angles), version
 
-    def _project_vector(self, vector: FloatArray, size: int = _SKETCH_SIZE) -> FloatArray:
-        """Return a count sketch, which is exact for a vector of at most `size` elements."""
-        size, signed = min(size, len(vector)), vector * self._signs
-        remainder = len(vector) % size
-        result: FloatArray = signed[remainder:].reshape(-1, size).sum(axis=0)
-        result[:remainder] += signed[:remainder]
-        return result
+    def _list_versions(self, query: str, parameters: Sequence[int] = ()) -> list[int]:
+        return sorted(version for (version,) in self._database.execute(query, parameters))
+
+    def _compute_checksum(self, key: int | tuple[int, float], data: bytes) -> int:
+        return zlib.crc32(data, zlib.crc32(repr((self._seed, key)).encode()))

@@ -9,19 +9,28 @@ from typing import NamedTuple
 
 import numpy as np
 import torch
+from torch.utils.dlpack import from_dlpack
 
 from mirelay.protocol.pay import convert_to_score_micros
 from mirelay.tasks.metric.metric import Metric
 from mirelay.tasks.task import Dataset, Indices, LossFunction
+from mirelay.tasks.training.optimizers import needs_filtered_score
 from mirelay.tasks.training.recipe import RecipeSettings
 from mirelay.tasks.training.runner import Losses, ModelRunner
-from mirelay.validation.delta_history import DeltaHistory, Sketch
+from mirelay.validation.delta_history import (
+    FILTERED_POWER,
+    METRIC_POWERS,
+    WHITENED_POWER,
+    DeltaHistory,
+)
 from mirelay.validation.public_checks import interpolate_weights
 from mirelay.validation.public_limits import GateLimits
 from mirelay.validation.secret_gradient import SecretGradient, compute_secret_gradient
-from mirelay.weights.model_weights import Weights
+from mirelay.weights.model_weights import FloatArray, Weights
 
 _SAMPLE_SIZE = 64
+_RECENT_VERSION_COUNT, _MAX_RELATED_COUNT = 16, 512
+_MIN_SKETCH_DEVIATIONS = 4.0  # Of the cosine of a further direction. Each adds error to a score.
 _RIDGE = 0.001  # Added to the Gram matrix of unit deltas, which may be linearly dependent.
 _MAX_COSINE, _MAX_SPAN_COSINE = 0.85, 0.95
 _MAX_FILTERED_SPAN_COSINE = 0.6  # Sketches in an earlier metric explain less of an old sum.
@@ -33,14 +42,13 @@ _MIN_OWN_EXAMPLE_COUNT, _OWN_ANCHOR_SHARE = 256, 0.25
 class Measurement(NamedTuple):
     """Never published. Slopes are first-order decreases of the mean secret loss."""
 
-    sketch: Sketch
     cosine: float
-    """The largest with any earlier delta."""
+    """The largest with any earlier delta, times any stored power of the metric."""
     span_cosine: float
     """With the span of the recent and the undone ones."""
     slope: float
     repeated_slope: float
-    """Along the projection of the delta on that span."""
+    """Along the projection of the delta on that span, and on the related directions."""
     projection_error: float
     parent_slope: float
     deviation: float
@@ -89,10 +97,13 @@ def measure_turn(
                 runner, anchor, secret_data, generator, example_count=count
             )
     delta = child.parameters - parent.parameters
-    sketch, delta = history.create_sketch(metric, delta), history.derive_direction(metric, delta)
-    basis = history.load_basis(sketch, parent_version)
-    gram = basis @ basis.T + _RIDGE * np.eye(len(basis))
-    repeated = np.linalg.solve(gram, basis @ sketch.whitened) @ basis
+    signature = history.create_signature(delta)
+    is_filtered = recipe is not None and needs_filtered_score(runner.task, recipe, metric.manifest)
+    delta = filter_delta(metric, delta) if is_filtered else delta
+    sketch = history.project_vector(metric.multiply_vector(delta, WHITENED_POWER).numpy())
+    basis, related = _load_bases(history, sketch, signature, parent_version, is_filtered)
+    span_norm = float(np.linalg.norm(_project_on_span(basis, sketch)))
+    repeated = _project_on_span(basis + related, sketch)
     repeated_norm = float(np.linalg.norm(repeated))
     whitened = history.project_gradient(metric, gradient.calibrated)
     collision_rate = 1 / len(whitened) - 1 / len(delta)
@@ -118,9 +129,8 @@ def measure_turn(
     indices = generator.permutation(len(secret_data))[:_SAMPLE_SIZE]
     parent_slopes = measure_slopes(parent, runner.task.compute_losses, indices)
     return Measurement(
-        sketch=sketch,
-        cosine=history.estimate_max_cosine(sketch, parent_version),
-        span_cosine=repeated_norm / (float(np.linalg.norm(sketch.whitened)) or 1),
+        cosine=history.estimate_max_cosine(signature, parent_version),
+        span_cosine=span_norm / (float(np.linalg.norm(sketch)) or 1),
         slope=-float(gradient.calibrated @ delta),
         repeated_slope=-float(whitened @ repeated),
         projection_error=repeated_norm * math.sqrt(collision_rate * float(whitened @ whitened)),
@@ -129,5 +139,50 @@ def measure_turn(
         parent_deviation=float(parent_slopes.std()),
         reference_deviation=limits.slope_deviation,
         example_count=gradient.example_count,
-        max_span_cosine=_MAX_FILTERED_SPAN_COSINE if history.is_filtered else _MAX_SPAN_COSINE,
+        max_span_cosine=_MAX_FILTERED_SPAN_COSINE if is_filtered else _MAX_SPAN_COSINE,
     )
+
+
+def filter_delta(metric: Metric, delta: FloatArray) -> FloatArray:
+    """Return `delta` times the inverse metric, with the norm of `delta`.
+
+    A few steep directions, common to all turns, dominate a delta of SGD or Muon. The inverse
+    metric exposes what its examples add (journal/plateau-pay.md).
+    """
+    direction, norm = metric.multiply_vector(delta, -1), metric.compute_norm(from_dlpack(delta))
+    return direction.mul_(norm / (metric.compute_norm(direction) or 1)).numpy()
+
+
+def _load_bases(
+    history: DeltaHistory,
+    sketch: FloatArray,
+    signature: bytes,
+    parent_version: int,
+    is_filtered: bool,
+) -> tuple[list[FloatArray], list[FloatArray]]:
+    """Return the scored directions of the recent and the undone deltas, and the related directions.
+
+    These are all powers of the newest deltas, and any other that correlates with `sketch`.
+    """
+    compared = history.list_recent_versions(parent_version)
+    newest = compared[:_RECENT_VERSION_COUNT]
+    undone = history.find_nearest_undone(signature, parent_version)
+    scored_power = FILTERED_POWER if is_filtered else WHITENED_POWER
+    scored_versions = {*(compared if is_filtered else newest), *undone}
+    min_product = _MIN_SKETCH_DEVIATIONS * float(np.linalg.norm(sketch)) / math.sqrt(len(sketch))
+    basis, related = [], []
+    for power in METRIC_POWERS:
+        for version, row in history.load_directions(sorted({*compared, *undone}), power).items():
+            if power == scored_power and version in scored_versions:
+                basis.append(row)
+            elif (product := abs(float(row @ sketch))) > min_product or version in newest:
+                related.append((product, row))
+    related.sort(key=lambda item: -item[0])
+    return basis, [row for _, row in related[: min(history.max_basis_size, _MAX_RELATED_COUNT)]]
+
+
+def _project_on_span(rows: list[FloatArray], sketch: FloatArray) -> FloatArray:
+    basis = np.array(rows, np.float32).reshape(-1, len(sketch))
+    gram = basis @ basis.T + _RIDGE * np.eye(len(basis))
+    projection: FloatArray = np.linalg.solve(gram, basis @ sketch) @ basis
+    return projection

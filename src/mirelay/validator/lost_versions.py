@@ -25,7 +25,7 @@ _logger = logging.getLogger(__name__)
 
 
 class LostVersions:
-    """A version stays lost until the process ends, because each attempt costs a timeout."""
+    """A version stays lost until `forget_losses`, because each attempt costs a timeout."""
 
     def __init__(self, client: NetworkClient) -> None:
         self._client = client
@@ -35,9 +35,15 @@ class LostVersions:
     def __contains__(self, version: int) -> bool:
         return version in self._versions
 
-    async def is_archived(self, version: int) -> bool:
+    def forget_losses(self) -> None:
+        self._versions.clear()
+
+    async def count_archived_versions(self) -> int:
         archive = (await self._client.get_network()).archive
-        return archive is not None and version < archive.version_count
+        return archive.version_count if archive else 0
+
+    async def is_archived(self, version: int) -> bool:
+        return version < await self.count_archived_versions()
 
     async def detect_loss(self, record: Version) -> bool:
         """After a failed read, return whether `record` is archived and no replica rebuilds it."""

@@ -31,13 +31,13 @@ from mirelay.storage.files import lock_directory
 from mirelay.storage.keys import load_key
 from mirelay.tasks.compute.heap import retain_freed_memory
 from mirelay.tasks.task import TaskError
-from mirelay.tasks.training.optimizers import needs_filtered_score
 from mirelay.validator.audits import Auditor
 from mirelay.validator.connection import (
     create_validator_client,
     has_learned_urls,
     store_restored_urls,
 )
+from mirelay.validator.delta_recorder import DeltaRecorder
 from mirelay.validator.findings import describe_verdict
 from mirelay.validator.gates import GateRunner
 from mirelay.validator.gradients import GradientCache
@@ -57,6 +57,7 @@ from mirelay.weights.model_weights import Weights
 _HEAD_POLL_INTERVAL_S = 2.0  # A gate replays the versions since the last poll itself.
 _LEASE_RENEWAL_S = 1.0
 _RETRY_DELAY_S = 1.0
+_MAX_ARCHIVE_RETRY_DELAY_S = 300.0
 _SNAPSHOT_TEST_DURATION_S = 60.0
 # A new leader can lack an upload. It then offers the job again.
 _OBSOLETE_VERDICT_CODES = (
@@ -135,11 +136,8 @@ class _Validator:
         )
         self._recent = RecentWeights(genesis.weights.size_bytes)
         self._lost_versions = LostVersions(client)
-        self._auditor = Auditor(
-            client,
-            self._create_reader("history-weights"),
-            self._lost_versions,
-            self._directory / "deltas.sqlite",
+        self._recorder = DeltaRecorder(
+            client, self._create_reader, self._lost_versions, self._directory / "sketches.sqlite"
         )
         self._head_reader = self._create_reader("weights", updates_recent=True)
         self._segments = SegmentPrefetcher(client, self._directory / "uploads")
@@ -160,7 +158,8 @@ class _Validator:
         terms = TermsReader(client, self._directory / "metrics", gate_worker.runner.manifest)
         gradients = GradientCache(self._create_reader("anchor-weights"))
         gates = GateRunner(gate_worker, self._head_reader, terms, segments, gradients)
-        reviews = JobRunner(client, review_worker, review_reader, terms, gradients, self._auditor)
+        auditor = Auditor(self._recorder)
+        reviews = JobRunner(client, review_worker, review_reader, terms, gradients, auditor)
         steering_reader = self._create_reader("steering-weights")
         steering = SteeringRunner(client, self._key, self._steering_worker, steering_reader, terms)
         await self._wait_for_secret(steering.worker)
@@ -174,6 +173,7 @@ class _Validator:
                 self._follow_head(),
                 self._prefetch_terms(terms),
                 self._record_deltas(terms),
+                self._retry_deltas(terms),
                 self._refresh_gradients(gradients),
                 self._prefetch_segments(),
                 self._serve_jobs(gates, _GATE_KINDS, usage),
@@ -183,8 +183,15 @@ class _Validator:
         finally:
             await segments.discard_segments()
 
-    def _create_reader(self, directory_name: str, *, updates_recent: bool = False) -> VersionReader:
-        directory, lost_versions = self._directory / directory_name, self._lost_versions
+    def _create_reader(
+        self,
+        directory_name: str,
+        lost_versions: LostVersions | None = None,
+        *,
+        updates_recent: bool = False,
+    ) -> VersionReader:
+        directory = self._directory / directory_name
+        lost_versions = lost_versions or self._lost_versions
         return VersionReader(
             self._client, directory, self._recent, lost_versions, updates_recent=updates_recent
         )
@@ -241,11 +248,19 @@ class _Validator:
         while True:
             async with _suppress_transient_error("Recording the versions' deltas"):
                 version = (await self._client.get_head()).version
-                current, task = await terms.fetch_terms(), self._gate_worker.runner.task
-                recipe, _ = current.load_settings(task, version)
-                is_filtered = needs_filtered_score(task, recipe, current.metric.manifest)
-                await self._auditor.record_versions(version, current.metric, is_filtered)
+                await self._recorder.record_versions(version, (await terms.fetch_terms()).metric)
                 await asyncio.sleep(_HEAD_POLL_INTERVAL_S)
+
+    async def _retry_deltas(self, terms: TermsReader) -> NoReturn:
+        delay_s = _HEAD_POLL_INTERVAL_S
+        while True:
+            await asyncio.sleep(delay_s)
+            async with _suppress_transient_error("Recording the skipped versions' deltas"):
+                delay_s = min(2 * delay_s, _MAX_ARCHIVE_RETRY_DELAY_S)
+                version = (await self._client.get_head()).version
+                metric = (await terms.fetch_terms()).metric
+                if not await self._recorder.retry_versions(version, metric):
+                    delay_s = _HEAD_POLL_INTERVAL_S
 
     async def _refresh_gradients(self, gradients: GradientCache) -> NoReturn:
         worker = self._gradient_worker
@@ -294,7 +309,7 @@ class _Validator:
 
     async def _poll_job(self, runner: _Runner, kinds: tuple[JobKind, ...]) -> Job | None:
         """Prepare the next gate during the poll, or an unprepared validator would take it."""
-        skipped_kind = JobKind.AUDIT if self._auditor.is_replaying else None
+        skipped_kind = JobKind.AUDIT if self._recorder.is_replaying else None
         poll = asyncio.create_task(
             self._client.poll_job(
                 secret_data_hash=runner.worker.secret_data_hash,

@@ -15,7 +15,6 @@ from mirelay.protocol.steering import Steering
 from mirelay.tasks.metric.blob import decode_metric, encode_metric
 from mirelay.tasks.metric.metric import Metric, create_euclidean_metric
 from mirelay.tasks.task import Dataset, Indices
-from mirelay.tasks.training.optimizers import needs_filtered_score
 from mirelay.tasks.training.recipe import RecipeSettings
 from mirelay.tasks.training.recipe_training import train_recipe_turn
 from mirelay.tasks.training.runner import ModelRunner
@@ -76,8 +75,7 @@ class OfflineChain:
         self._checker = SecretChecker(runner, secret_data, checker_generator)
         self._samples = deque[FloatArray](maxlen=COPY_VERSION_COUNT)
         self._samples.append(self._checker.copy_detector.sample_weights(model.weights))
-        is_filtered = needs_filtered_score(runner.task, model.recipe, runner.manifest)
-        self._history = DeltaHistory(len(model.weights.parameters), seed, is_filtered=is_filtered)
+        self._history = DeltaHistory(len(model.weights.parameters), seed)
         self._scores_micros = deque[int](maxlen=PAY_HISTORY_LENGTH)
         self._refusal_count = 0  # Of the head's children.
         blob, manifest = model.metric_blob, model.weights.manifest
@@ -167,11 +165,14 @@ class OfflineChain:
             self.parameters.max_reward, score_micros
         )
         if not is_probe:
+            delta = child.parameters - self.versions[-1].parameters
             self.versions = [*self.versions, child][-self._kept_count :]
             self.head_version, self._refusal_count = self.head_version + 1, 0
             self._scores_micros.append(score_micros)
             self._samples.append(self._checker.copy_detector.sample_weights(child))
-            self._history.add_sketch(self.head_version, measurement.sketch)
+            history = self._history
+            history.add_version(self.head_version)
+            history.add_sketch(self.head_version, history.create_sketch(self.metric, delta))
             self._run_periodic_jobs()
         return result._replace(credits=reward, score_micros=score_micros)
 

@@ -1,0 +1,170 @@
+"""Keeps the history of deltas in the data directory equal to the ledger's versions."""
+
+import asyncio
+import sqlite3
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import numpy as np
+
+from mirelay.client.errors import InvalidResponseError
+from mirelay.client.network_client import NetworkClient
+from mirelay.protocol.api import MAX_PAGE_SIZE
+from mirelay.protocol.records import Version
+from mirelay.tasks.metric.metric import Metric
+from mirelay.validation.delta_history import METRIC_POWERS, DeltaHistory
+from mirelay.validation.legacy_history import delete_database, import_legacy_history
+from mirelay.validator.lost_versions import LostVersions
+from mirelay.validator.replay import VersionReplay
+from mirelay.validator.versions import VersionReader
+
+_MAX_PENDING_COUNT = 64  # Of versions that an audit may have to read first.
+
+
+class DeltaRecorder:
+    """The history is a cache. A missing or damaged file is rebuilt by replaying every version.
+
+    A version that the archive does not supply stays unread, and `retry_versions` reads it later.
+    """
+
+    def __init__(
+        self,
+        client: NetworkClient,
+        create_reader: Callable[[str, LostVersions], VersionReader],
+        lost_versions: LostVersions,
+        path: Path,
+        seed: int | None = None,
+    ) -> None:
+        """`create_reader` receives the name of the reader's directory."""
+        self._client, self._create_reader = client, create_reader
+        self._lost_versions = lost_versions
+        self._reader = create_reader("history-weights", lost_versions)
+        self._path, self._generator = path, np.random.default_rng(seed)
+        self._history: DeltaHistory | None = None
+        self._skipped_versions: set[int] = set()
+        self._pending_count = self._verified_version = 0
+        self._index_lock, self._replay_lock = asyncio.Lock(), asyncio.Lock()
+
+    @property
+    def is_replaying(self) -> bool:
+        """Whether audits would wait, so that other validators should take them."""
+        return self._pending_count > _MAX_PENDING_COUNT
+
+    async def record_versions(self, last_version: int, metric: Metric) -> None:
+        """Read everything that the audit of a child of `last_version` compares."""
+        await self._index_versions(last_version, metric)
+        async with self._replay_lock:
+            with self.open_history(metric) as history:
+                versions = self._exclude_skipped(history.list_incomplete_versions(last_version))
+                try:
+                    await self._read_versions(
+                        history, metric, self._track_pending(versions), self._reader
+                    )
+                finally:
+                    self._pending_count = 0
+
+    async def record_undone_versions(self, last_version: int, metric: Metric) -> bool:
+        """Read the unread undone versions, without waiting for a replay. Return if any exists."""
+        await self._index_versions(last_version, metric)
+        with self.open_history(metric) as history:
+            undone = set(history.list_undone_versions())
+            versions = [item for item in history.list_unread_versions() if item in undone]
+            if versions := self._exclude_skipped(versions):
+                reader = self._create_reader("undone-weights", self._lost_versions)
+                await self._read_versions(history, metric, versions, reader)
+        return bool(undone)
+
+    async def retry_versions(self, last_version: int, metric: Metric) -> bool:
+        """Read the skipped and the imported versions. No job waits. Return whether any remains."""
+        with self.open_history(metric) as history:
+            versions = set(history.list_incomplete_versions(last_version, len(METRIC_POWERS)))
+            pending = self._exclude_skipped(history.list_incomplete_versions(last_version))
+            if not (versions := versions.difference(pending)):
+                return False
+            lost_versions = LostVersions(self._client)
+            reader = self._create_reader("retried-weights", lost_versions)
+            replay = VersionReplay(self._client, reader, lost_versions, fails_fast=False)
+            results = [
+                await self._read_version(history, metric, item, replay) for item in sorted(versions)
+            ]
+        return not all(results)
+
+    @contextmanager
+    def open_history(self, metric: Metric) -> Iterator[DeltaHistory]:
+        history, count = self._history, metric.manifest.parameter_count
+        try:
+            if history is None:
+                import_legacy_history(self._path, count)
+                seed = int(self._generator.integers(1 << 63))
+                history = self._history = DeltaHistory(count, seed, self._path)
+            yield history
+        except sqlite3.DatabaseError as error:
+            # `OperationalError` includes a full disk. Another caller can have replaced `history`.
+            if not isinstance(error, sqlite3.OperationalError) and history is self._history:
+                self._history = None
+                delete_database(self._path)
+            raise OSError(f"{self._path}: {error}") from error
+
+    async def _index_versions(self, last_version: int, metric: Metric) -> None:
+        async with self._index_lock:
+            with self.open_history(metric) as history:
+                while records := await self._fetch_next_records(history, last_version):
+                    for record in records:
+                        if record.restored_version is not None:
+                            history.mark_undone(record.restored_version + 1, record.version)
+                            # It can make lost versions recent or undone, and needed the archive.
+                            self._skipped_versions.clear()
+                            self._lost_versions.forget_losses()
+                        if record.inverted_version:
+                            history.mark_undone(record.inverted_version, record.inverted_version)
+                            self._skipped_versions.discard(record.inverted_version)
+                        history.add_version(
+                            record.version, record.weights_hash, is_undone=record.turn_id is None
+                        )
+
+    async def _fetch_next_records(self, history: DeltaHistory, last_version: int) -> list[Version]:
+        """Return some successors of the last indexed version, or nothing at the end."""
+        while True:
+            version, weights_hash = history.find_last_version() or (0, "")
+            if version == last_version == self._verified_version:
+                return []
+            count = min(max(last_version - version, 0), MAX_PAGE_SIZE - 1)
+            records = list(await self._client.get_versions(version, count + 1))
+            if not version or (records and records[0].weights_hash == weights_hash):
+                break
+            history.delete_version(version)  # A restore from a backup has lost it.
+        if count and len(records) < 2:
+            raise InvalidResponseError(f"The replica has no record of version {version + 1}.")
+        self._verified_version = records[-1].version
+        return records[1:]
+
+    def _exclude_skipped(self, versions: Iterable[int]) -> list[int]:
+        return [version for version in versions if version not in self._skipped_versions]
+
+    def _track_pending(self, versions: list[int]) -> Iterator[int]:
+        for index, version in enumerate(versions):
+            self._pending_count = len(versions) - index
+            yield version
+
+    async def _read_versions(
+        self, history: DeltaHistory, metric: Metric, versions: Iterable[int], reader: VersionReader
+    ) -> None:
+        replay = VersionReplay(self._client, reader, self._lost_versions, fails_fast=True)
+        for version in versions:
+            if not await self._read_version(history, metric, version, replay):
+                self._skipped_versions.add(version)
+
+    async def _read_version(
+        self, history: DeltaHistory, metric: Metric, version: int, replay: VersionReplay
+    ) -> bool:
+        parent, child = await replay.find_weights(version - 1), await replay.find_weights(version)
+        if parent is None or child is None:
+            return False
+
+        def add_delta() -> None:
+            delta = child.parameters - parent.parameters
+            history.add_sketch(version, history.create_sketch(metric, delta))
+
+        await asyncio.to_thread(add_delta)
+        return True

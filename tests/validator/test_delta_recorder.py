@@ -1,0 +1,119 @@
+"""The history of deltas across outages of the archive, damage and an upgrade."""
+
+import sqlite3
+from contextlib import closing
+
+import numpy as np
+import pytest
+
+from mirelay.client.errors import NetworkUnavailableError
+from mirelay.ledger import lineage
+from mirelay.validation.delta_history import WHITENED_POWER, DeltaHistory
+from tests.validator import test_audits
+
+chain = test_audits.chain
+
+
+@pytest.fixture(autouse=True)
+def reduce_checkpoint_interval(monkeypatch):
+    monkeypatch.setattr(lineage, "CHECKPOINT_INTERVAL", 8)
+
+
+@pytest.mark.parametrize("event", ["restart", "retry", "revert"])
+async def test_deltas_are_not_paid_again_after_an_outage_of_the_archive(chain, event):
+    """F1709: they were stored as zeros."""
+    deltas = chain.append_versions(60)
+    chain.lost_versions, chain.archived_count = range(1, 32), 32
+    auditor = await chain.start_auditor()
+    assert await chain.recorder.retry_versions(60, chain.metric)
+    chain.lost_versions = ()
+    if event == "restart":
+        auditor = await chain.start_auditor()
+    elif event == "retry":
+        assert not await chain.recorder.retry_versions(60, chain.metric)
+    else:
+        chain.revert_version(5)
+    for index in 0, 10, 30, 31:
+        assert await chain.score_delta(auditor, deltas[index]) == 0
+    assert await chain.score_delta(auditor, chain.draw_delta()) > 0
+
+
+async def test_outage_of_the_archive_costs_no_timeout_for_each_checkpoint(chain, caplog):
+    """F1779: audits waited 35 s for each."""
+    chain.append_versions(70)
+    chain.lost_versions, chain.archived_count = range(1, 64), 64
+    await chain.start_auditor()
+    assert chain.failed_versions == []
+    assert caplog.text.count("Skipping the archived version") == 2
+
+
+async def test_failed_replay_does_not_exclude_audits_for_ever(chain):
+    chain.append_versions(100)
+    chain.lost_versions, states = [2], []
+    get_weights = chain.get_weights
+
+    async def record_state(*arguments):
+        states.append(chain.recorder.is_replaying)
+        return await get_weights(*arguments)
+
+    chain.get_weights = record_state
+    with pytest.raises(NetworkUnavailableError):
+        await chain.start_auditor()
+    assert all(states)
+    assert not chain.recorder.is_replaying
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "UPDATE seeds SET seed = seed + 1",
+        "UPDATE deltas SET signature = zeroblob(length(signature)) WHERE version = 2",
+        "UPDATE deltas SET is_undone = 0 WHERE version = 2",
+        "UPDATE directions SET direction = zeroblob(length(direction)) WHERE version = 2",
+        "DELETE FROM deltas WHERE version = 2",
+    ],
+)
+async def test_damaged_row_sets_no_score_and_is_rebuilt(chain, statement):
+    """F1807: SQLite checks no content."""
+    deltas = chain.append_versions(4)
+    chain.revert_version(2)
+    await chain.start_auditor()
+    with closing(sqlite3.connect(chain.path, isolation_level=None)) as database:
+        database.execute(statement)
+    auditor = await chain.start_auditor()
+    with pytest.raises(OSError, match=r"is damaged|lacks a version"):
+        await chain.score_delta(auditor, chain.draw_delta())
+    assert await chain.score_delta(auditor, deltas[1]) == 0
+
+
+def write_legacy_history(chain, deltas, zero_versions):
+    """Write the tables of release 0.4.0."""
+    history = DeltaHistory(len(deltas[0]), 7)
+    with closing(sqlite3.connect(chain.path.with_name("deltas.sqlite"))) as database, database:
+        database.execute("CREATE TABLE seeds AS SELECT 0 AS id, 7 AS seed")
+        database.execute(
+            "CREATE TABLE deltas "
+            "(version INTEGER PRIMARY KEY, weights_hash, is_undone, signature, direction)"
+        )
+        for record, delta in zip(chain.state.versions[1:], deltas, strict=True):
+            stored = delta * np.float32(record.version not in zero_versions)
+            direction = history.create_sketch(chain.metric, stored).directions[WHITENED_POWER]
+            values = history.create_signature(stored), direction.astype(np.float16).tobytes()
+            database.execute(
+                "INSERT INTO deltas VALUES (?, ?, 0, ?, ?)",
+                (record.version, record.weights_hash, *values),
+            )
+
+
+async def test_zero_rows_of_release_0_4_are_repaired_and_the_others_are_kept(chain):
+    deltas = chain.append_versions(40)
+    write_legacy_history(chain, deltas, zero_versions=range(10, 13))
+    chain.lost_versions, chain.archived_count = range(1, 8), 8
+    auditor = await chain.start_auditor()
+    assert set(chain.read_versions) == {9, 10, 11, 12}
+    assert not chain.path.with_name("deltas.sqlite").exists()
+    for index in 2, 10, 20:
+        assert await chain.score_delta(auditor, deltas[index]) == 0
+    chain.lost_versions = ()
+    assert not await chain.recorder.retry_versions(40, chain.metric)
+    assert set(chain.read_versions) >= set(range(41))
