@@ -10,7 +10,9 @@ import pytest
 from mirelay.operator.administration import Operator
 from mirelay.operator.configuration.layout import SIGNING_KEY_FILE
 from mirelay.operator.recovery.replacement import replace_replica
+from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Role
+from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.storage.keys import load_key
 from tests.end_to_end import test_staged_keys
 from tests.end_to_end.test_lost_revocations import require_revoked_validator
@@ -81,3 +83,64 @@ async def test_repeated_replacement_leaves_one_copy_of_the_key(
     network.cluster.kill_node(Role.REPLICA, 2)  # Otherwise it can exit with 1 before the teardown.
     keys = [load_key(path).public_key for path in directory.rglob(SIGNING_KEY_FILE)]
     assert keys == [member.public_key]
+
+
+@pytest.mark.parametrize("has_earlier_recovery", [False, True])
+async def test_restore_without_new_keys_repeats_a_lost_revocation(
+    start_network, tmp_path, has_earlier_recovery
+):
+    network = await start_network(1)
+    await back_up_network(network)
+    if has_earlier_recovery:
+        await restore_network(network, should_reissue_keys=True)
+        await network.operator.accept_restore()
+    await replace_stub_validator(
+        network.operator, 0, tmp_path / "new", tmp_path / "secret_data.txt"
+    )
+    await restore_network(network)
+    await network.operator.accept_restore()
+    directory = network.cluster.layout.get_node_directory(Role.VALIDATOR, 0)
+    await require_revoked_validator(network.invite, directory)
+
+
+async def test_keys_of_an_earlier_recovery_do_not_serve_another(start_network, tmp_path):
+    network = await start_network(1)
+    await back_up_network(network)
+    await restore_network(network, should_reissue_keys=True)
+    await network.operator.accept_restore()
+    config_path = network.cluster.layout.get_config_path(Role.REPLICA, 0)
+    run_mirelay_json("backup", "create", "--offline", config_path, tmp_path / "later")
+    kill_replicas(network, [0])
+    result = await run_mirelay_process("replica", config_path, "--accept-data-loss")
+    assert result[0] == 1 and "an earlier recovery" in result[2]
+    shutil.rmtree(network.get_data_directory(0).root)
+    result = await run_mirelay_process("backup", "restore", tmp_path / "later", config_path)
+    assert result[0] == 1 and "an earlier recovery" in result[2]
+
+
+async def test_keys_that_were_never_deployed_are_not_committed(start_network):
+    network = await start_network(1)
+    network.operator.reissue_keys()
+    await network.operator.accept_restore()
+    async with network.operator.connect() as client:
+        assert {member.generation for member in (await client.get_network()).members} == {0}
+
+
+@pytest.mark.parametrize("is_edited", [False, True])
+async def test_reissued_replica_keeps_its_newest_address(start_network, tmp_path, is_edited):
+    network = await start_network(3)
+    network.cluster.kill_node(Role.REPLICA, 2)
+    address = {"host": "127.0.0.9", "port": 7001, "internal_port": 7002}
+    await replace_replica(network.operator, 2, tmp_path / "new", address)
+    path = network.cluster.layout.get_config_path(Role.REPLICA, 2)
+    if is_edited:
+        port = load_config(path, ReplicaConfig).port
+        path.write_text(path.read_text().replace(f"port = {port}", "port = 7003"))
+    for _ in range(2):
+        member, config = network.operator.reissue_keys()[path], load_config(path, ReplicaConfig)
+        expected = ("127.0.0.1", 7003) if is_edited else ("127.0.0.9", 7001)
+        assert ((config.host, config.port), member.url) == (
+            expected,
+            "https://{}:{}".format(*expected),
+        )
+        assert config.replicas[2].internal_url.endswith(f"{config.host}:{config.internal_port}")

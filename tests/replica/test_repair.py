@@ -259,3 +259,21 @@ async def test_fetch_resumes_after_aiohttp_reports_a_lost_connection_as_a_runtim
         host.held_blobs = [blob := host.add_peer_blob(b"data")]
         await host.run_until(lambda: host.inventory.is_stored(blob))
     assert host.store.read(blob.hash) == b"data"
+
+
+@pytest.mark.parametrize("is_directory_deleted", [True, False])
+async def test_deleted_blobs_count_as_missing_without_the_scrubber(
+    host, monkeypatch, is_directory_deleted
+):
+    async def skip_blob(blob):
+        return False
+
+    monkeypatch.setattr(host.repair.scrubber, "_scrub_blob", skip_blob)
+    blobs = [host.add_stored_blob(bytes([number])) for number in range(20)]
+    host.inventory.add_names(1, blobs)
+    for blob in blobs if is_directory_deleted else blobs[1:]:
+        host.store.get_path(blob.hash).unlink()
+    if is_directory_deleted:
+        host.store.get_path(blobs[0].hash).parent.rmdir()
+    await host.run_until(lambda: host.inventory.missing_count)
+    assert host.inventory.missing_count == 19 + is_directory_deleted

@@ -66,7 +66,7 @@ def restore_replica_backup(
     """Copy the backup in DIRECTORY to the empty data directory of the replica CONFIG."""
     replica_config = load_config(config, ReplicaConfig)
     if not should_keep_keys:
-        require_reissued_keys(replica_config)
+        require_reissued_keys(replica_config, directory)
     _print_summary("Restored", restore_backup(directory, replica_config), as_json)
 
 

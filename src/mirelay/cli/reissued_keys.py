@@ -1,10 +1,13 @@
 """The check of every command that can lose the entries which revoked keys."""
 
 import time
+from pathlib import Path
 
 import click
 
+from mirelay.operator.recovery.backup_log import has_logged_generation
 from mirelay.protocol.node_config import ReplicaConfig
+from mirelay.replica.disk.data_directory import DataDirectory
 
 _MAX_KEY_AGE_S = 24 * 3600
 
@@ -17,10 +20,17 @@ keep_keys_option = click.option(
 )
 
 
-def require_reissued_keys(config: ReplicaConfig) -> None:
-    if time.time() - (config.key_epoch or 0) > _MAX_KEY_AGE_S:
-        raise click.ClickException(
-            f"Lost entries may have revoked keys, and those of replica {config.index} were not "
-            "reissued in the last 24 hours. Stop all replicas and validators, and run `mirelay "
-            "network reissue-keys` first. If other replicas still have the ledger, add --keep-keys."
-        )
+def require_reissued_keys(config: ReplicaConfig, source_directory: Path) -> None:
+    """`source_directory` has the log that the recovery continues."""
+    epoch = config.key_epoch or 0
+    if time.time() - epoch > _MAX_KEY_AGE_S:
+        problem = "were not reissued in the last 24 hours"
+    elif has_logged_generation(DataDirectory(source_directory).log_path, epoch):
+        problem = "have served an earlier recovery"
+    else:
+        return
+    raise click.ClickException(
+        f"Lost entries may have revoked keys, and those of replica {config.index} {problem}. Stop "
+        "all replicas and validators, and run `mirelay network reissue-keys` first. If other "
+        "replicas still have the ledger, add --keep-keys."
+    )

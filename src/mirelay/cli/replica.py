@@ -45,7 +45,7 @@ def replica(config: Path, is_loss_accepted: bool, should_keep_keys: bool, log_fo
     click.get_current_context().with_resource(use_log_format(log_format))
     settings = load_config(config, ReplicaConfig)
     if is_loss_accepted and not should_keep_keys:
-        require_reissued_keys(settings)
+        require_reissued_keys(settings, settings.data_directory)
     gc.set_threshold(_GC_THRESHOLD)
     gc.freeze()
     while True:

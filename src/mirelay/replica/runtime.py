@@ -24,6 +24,7 @@ from mirelay.replica.disk.state_snapshots import StateSnapshots
 from mirelay.replica.handover import Handover
 from mirelay.replica.lag_monitor import LagMonitor
 from mirelay.replica.leadership import LeadershipMonitor
+from mirelay.replica.public_errors import create_storage_error
 
 _TICK_INTERVAL_S = 0.02
 _STOP_TIMEOUT_S = 3.0
@@ -92,9 +93,11 @@ class ReplicaRuntime:
         self.history_conflict = (
             f"This log, which ends at index {node.last_index}, and that of replica "
             f"{node.leader_id} are different histories, as after a disaster recovery: {error}. "
-            "To keep that replica's history, stop this one and move its data directory aside. To "
-            "keep this history, stop all replicas and move every other data directory aside, "
-            "which loses their later entries. Then start the stopped replicas."
+            "To keep that replica's history, stop this one, move its data directory aside, and "
+            "start it. To "
+            "keep this history, which loses their later entries, stop all replicas, copy it with "
+            "`mirelay backup create --offline`, and move every data directory aside. Then follow "
+            "the disaster recovery, from `mirelay network reissue-keys` on."
         )
         _logger.error("%s", self.history_conflict)
         self.core.is_serving, self.core.proposer = False, None
@@ -177,7 +180,7 @@ class ReplicaRuntime:
             return self.core.read_entries(start_index, count)
         except LogCorruptionError as error:
             self._log_error = error
-            raise RequestError(ErrorCode.STORAGE_UNAVAILABLE, str(error)) from error
+            raise create_storage_error(error, "read its log") from error
 
     def record_stored_blob(self, blob: BlobReference) -> None:
         self.core.record_stored_blob(blob, get_monotonic_ms())

@@ -120,6 +120,14 @@ class BlobStore:
                         raise
         return sizes
 
+    def list_absent_hashes(self, hashes: list[str]) -> list[str]:
+        """Unlike `list_sizes`, it reads no inode and blocks no writer."""
+        try:
+            names = set(os.listdir(self._blob_directory))  # noqa: PTH208 (it creates no paths)
+        except FileNotFoundError:
+            return hashes
+        return [blob_hash for blob_hash in hashes if blob_hash not in names]
+
     def put(self, data: bytes) -> str:
         """Durably store `data` and return its hash. A corrupt stored copy is replaced."""
         return self._put_stream(io.BytesIO(data))

@@ -59,7 +59,11 @@ def reissue_keys(operator: Operator) -> Output:
     """
     members = operator.reissue_keys()
     return {"members": list(members.values())}, [
-        *(f"{path.parent} has generation {member.generation}." for path, member in members.items()),
+        *(
+            f"{path.parent} has generation {member.generation}"
+            + (f", and the address {member.url}." if member.url else ".")
+            for path, member in members.items()
+        ),
         "Copy each directory, without data/, to its machine. Restore the backup, start all "
         "replicas, run `mirelay network accept-restore` here, and start the validators. "
         "Any other validator needs `mirelay network replace validator`.",

@@ -180,17 +180,19 @@ def find_ledger_stop(replicas: list[ReplicaHealth]) -> LedgerStop | None:
     if len(statuses) < majority_count:
         remedy = "Start the unreachable replicas, or renew their certificates if they expired."
     elif empty_count == len(replicas):
-        remedy = "Every log is empty. Restore a backup."
+        remedy = "Every log is empty. Restore a backup, after `mirelay network reissue-keys`."
     elif empty_count >= majority_count and not damaged_ids and len(statuses) == len(replicas):
         remedy = (
-            "A majority of the logs is empty, so the others may lack committed entries. Restore "
+            "A majority of the logs is empty, so the others may lack committed entries. Run "
+            "`mirelay network reissue-keys`. Then restore "
             "a backup on the empty replicas, or start another one once with "
             "`mirelay replica CONFIG --accept-data-loss`."
         )
     elif damaged_ids and len(statuses) == len(replicas):
         remedy = (
             f"The logs of replicas {damaged_ids} have lost entries. If no leader is elected within "
-            "seconds, no other log is known to have them. Restore a backup that has them, or start "
+            "seconds, no other log is known to have them. Run `mirelay network reissue-keys`. Then "
+            "restore a backup that has them, or start "
             "each of those replicas once with `mirelay replica CONFIG --accept-data-loss`, which "
             "continues from the newest remaining log."
         )

@@ -3,7 +3,7 @@
 import itertools
 import logging
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -15,6 +15,7 @@ from mirelay.ledger.lineage import is_base_checkpoint
 from mirelay.ledger.machine import Ledger
 from mirelay.operator.recovery.backup_files import BackupError, has_checkpoint
 from mirelay.protocol.entries import GENESIS_INDEX
+from mirelay.protocol.events import MemberReplaced
 from mirelay.protocol.network import REPLICA_COUNTS
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.types import BlobReference
@@ -86,6 +87,20 @@ def read_log_content(path: Path, expected_network_id: str) -> LogContent:
     if network_id != expected_network_id:
         raise BackupError(f"The log belongs to network {network_id}, not to {expected_network_id}.")
     return LogContent(network_id, last_entry, committed_entry)
+
+
+def has_logged_generation(log_path: Path, generation: int) -> bool:
+    """Return whether the log, as far as it is intact, gives a member that generation."""
+    with suppress(FileNotFoundError, LogCorruptionError), read_log(log_path) as (_, entries):
+        if (genesis_entry := next(entries, None)) is not None:
+            reader = EntryReader(lambda start, stop: [genesis_entry])
+            ledger_entry = read_genesis_entry(genesis_entry)
+            for entry in entries:
+                ledger_entry = reader.read_entry(entry, ledger_entry)
+                for event in ledger_entry.events:
+                    if isinstance(event, MemberReplaced) and event.member.generation == generation:
+                        return True
+    return False
 
 
 def _read_commit_index(log_path: Path) -> int:

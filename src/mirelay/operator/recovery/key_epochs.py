@@ -4,8 +4,10 @@ A key epoch is one generation for all members. It is at least the Unix time, so 
 generation that a lost entry or another operator directory has issued.
 """
 
+import logging
 import time
 import tomllib
+from collections import Counter
 from datetime import timedelta
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -18,7 +20,11 @@ from mirelay.client.generation_file import GenerationFile
 from mirelay.client.network_client import NetworkClient
 from mirelay.operator.configuration.layout import CONFIG_FILE
 from mirelay.operator.configuration.node_files import PRIVATE_FILE_MODE
-from mirelay.operator.configuration.specification import ReplicaSpecification
+from mirelay.operator.monitoring.health import fetch_replica_health, get_majority_count
+from mirelay.operator.recovery.replaced_addresses import (
+    apply_recorded_address,
+    get_configured_address,
+)
 from mirelay.protocol.commands import ReplaceMember
 from mirelay.protocol.config_files import ConfigError, load_config
 from mirelay.protocol.network import Member, Role
@@ -32,6 +38,8 @@ from mirelay.storage.keys import encode_key
 
 _MEMBERS_FILE = "reissued-members.json"
 
+_logger = logging.getLogger(__name__)
+
 
 def reissue_member_keys(
     network_directory: Path,
@@ -41,7 +49,7 @@ def reissue_member_keys(
     certificate_lifetime: timedelta | None,
 ) -> dict[Path, Member]:
     """Rewrite the members' keys and configurations. Return the members by configuration path."""
-    configs = _load_configs(network_directory, invite)
+    configs = _load_configs(network_directory, operator_directory, invite)
     generations = [
         *(config.generation for config in configs.values()),
         *(member.generation for member in _load_members(operator_directory)),
@@ -61,6 +69,8 @@ def reissue_member_keys(
         credentials = issue_certificate(authority, identity, hosts, certificate_lifetime)
         document = tomllib.loads(path.read_text(encoding="utf-8-sig"))  # It keeps relative paths.
         document.update(generation=epoch, key_epoch=epoch, replicas=msgspec.to_builtins(peers))
+        if isinstance(config, ReplicaConfig):
+            document.update(host=config.host, port=config.port, internal_port=config.internal_port)
         for target, data in (
             (config.signing_key_file, encode_key(keys[path])),
             (config.tls_key_file, credentials.private_key_pem.encode()),
@@ -75,14 +85,52 @@ def reissue_member_keys(
 async def commit_reissued_keys(
     client: NetworkClient, operator_key: SigningKey, operator_directory: Path
 ) -> None:
-    """A validator whose directory was absent gets a key that nobody holds."""
+    """Commit the keys under which the replicas run, and repeat the lost revocations of validators.
+
+    A validator whose directory was absent, or that was replaced since, gets a discarded key.
+    """
     reissued = {(item.role, item.index): item for item in _load_members(operator_directory)}
     epoch = max((item.generation for item in reissued.values()), default=0)
-    for member in (await client.get_network()).members:
-        if member.generation < epoch:
-            revoked = replace(member, generation=epoch, public_key=SigningKey.generate().public_key)
-            successor = reissued.get((member.role, member.index), revoked)
-            await client.submit_request(operator_key, ReplaceMember(successor))
+    members = (await client.get_network()).members
+    if any(item.generation < epoch for item in members) and not await _is_deployed(client, epoch):
+        _logger.warning(
+            "The replicas do not run with the keys in %s, so their current ones stay valid. If "
+            "entries were lost, repeat the recovery from `mirelay network reissue-keys` on.",
+            operator_directory / _MEMBERS_FILE,
+        )
+        epoch = 0
+    issued = {role: _load_issued_generations(operator_directory, role) for role in Role}
+    successors = []
+    for member in members:
+        issued_generation = issued[member.role][member.index]
+        is_replaced = issued_generation > max(member.generation, epoch)
+        if is_replaced and member.role is Role.VALIDATOR:
+            _logger.warning("Validator %d needs `mirelay network replace` again.", member.index)
+            successors.append(_revoke_key(member, max(issued_generation, int(time.time())) + 1))
+        elif member.generation < epoch:
+            if is_replaced:  # A discarded key could cost the majority.
+                raise ValueError(
+                    f"Replica {member.index} was replaced after its keys were reissued. Stop all "
+                    "replicas, and repeat the recovery from `mirelay network reissue-keys` on."
+                )
+            successors.append(reissued.get((member.role, member.index), _revoke_key(member, epoch)))
+    for successor in successors:
+        await client.submit_request(operator_key, ReplaceMember(successor))
+
+
+async def _is_deployed(client: NetworkClient, epoch: int) -> bool:
+    replicas = await fetch_replica_health(client, range(client.replica_count))
+    statuses = [item.status for item in replicas if item.status]
+    count = sum(item.replica_generations.get(item.replica_id, 0) >= epoch for item in statuses)
+    return count >= get_majority_count(client.replica_count)
+
+
+def _revoke_key(member: Member, generation: int) -> Member:
+    return replace(member, generation=generation, public_key=SigningKey.generate().public_key)
+
+
+def _load_issued_generations(operator_directory: Path, role: Role) -> Counter[int]:
+    return GenerationFile(operator_directory, f"issued-{role}s.json").load_generations()
 
 
 def _load_members(operator_directory: Path) -> list[Member]:
@@ -90,12 +138,14 @@ def _load_members(operator_directory: Path) -> list[Member]:
     return msgspec.json.decode(path.read_bytes(), type=list[Member]) if path.exists() else []
 
 
-def _load_configs(network_directory: Path, invite: Invite) -> dict[Path, NodeConfig]:
+def _load_configs(
+    network_directory: Path, operator_directory: Path, invite: Invite
+) -> dict[Path, NodeConfig]:
     """Every replica's is required, and comes in the order of the ids."""
     configs: dict[Path, NodeConfig] = {}
     for index in range(len(invite.urls)):
         path = network_directory / f"{Role.REPLICA}-{index}" / CONFIG_FILE
-        configs[path] = load_config(path, ReplicaConfig)
+        configs[path] = apply_recorded_address(operator_directory, load_config(path, ReplicaConfig))
     for path in sorted(network_directory.glob(f"{Role.VALIDATOR}-*/{CONFIG_FILE}")):
         configs[path] = load_config(path, ValidatorConfig)
     for path, config in configs.items():
@@ -112,9 +162,5 @@ def _create_member(config: NodeConfig, epoch: int, key: SigningKey) -> Member:
     if not isinstance(config, ReplicaConfig):
         return Member(Role.VALIDATOR, config.index, epoch, key.public_key)
     internal_url = config.replicas[config.index].internal_url
-    address = ReplicaSpecification(
-        host=urlsplit(internal_url).hostname or "",
-        port=config.port,
-        internal_port=config.internal_port,
-    )
+    address = get_configured_address(config)
     return Member(Role.REPLICA, config.index, epoch, key.public_key, address.url, internal_url)

@@ -29,6 +29,7 @@ from mirelay.operator.configuration.specification import (
     check_host_encoding,
 )
 from mirelay.operator.monitoring.health import fetch_replica_health, get_majority_count
+from mirelay.operator.recovery.replaced_addresses import record_address
 from mirelay.operator.recovery.replacement_plan import PlanFile, ReplacementError, ReplacementPlan
 from mirelay.operator.threads import run_cancellable_thread
 from mirelay.protocol.api import NetworkStatus, ReplicaStatus
@@ -174,6 +175,8 @@ class _Replacement:
                 write_files(_create_writer(self._operator, self.replicas, plan), staging_directory)
                 await self._commit_plan(plan)
                 self._plan_file.save_plan(replace(plan, is_delivered=True))
+        if plan.address is not None:
+            record_address(self._operator.directory, plan.member, plan.address)
         await self._client.get_network()
         self._operator.save_urls(self._client.urls)
         self._plan_file.path.unlink()

@@ -21,6 +21,7 @@ from mirelay.replica.blobs.rebuilder import (
     is_kept_checkpoint,
 )
 from mirelay.replica.core import ReplicaCore
+from mirelay.replica.public_errors import describe_public_error
 from mirelay.storage.blobs import BlobUnavailableError
 
 _CHECK_INTERVAL_S = 1.0
@@ -86,7 +87,8 @@ class CheckpointManager:
                     await self.update_checkpoints(core.get_ledger().state)
                     self._problem = None
             except REBUILD_ERRORS as error:
-                if (problem := f"cannot write a checkpoint: {error}") != self._problem:
+                problem = f"cannot write a checkpoint: {describe_public_error(error)}"
+                if problem != self._problem:
                     _logger.warning("Cannot write a checkpoint: %s", error)
                 self._problem = problem
             await asyncio.sleep(_CHECK_INTERVAL_S)

@@ -16,7 +16,7 @@ class NamedBlob(NamedTuple):
 
 
 class BlobInventory:
-    """Only `named_blobs` takes time in proportion to the number of blobs.
+    """Only `named_blobs` and `list_stored_hashes` take time in proportion to the number of blobs.
 
     A name lasts until a committed entry releases it (journal/blob-retention.md).
     """
@@ -73,6 +73,9 @@ class BlobInventory:
         """The last log index through which all blobs are stored, or None if none is missing."""
         blob = self.first_missing_blob
         return None if blob is None else self._missing[blob.hash].entry_index - 1
+
+    def list_stored_hashes(self) -> list[str]:
+        return list(self._stored_sizes)
 
     def is_stored(self, blob: BlobReference) -> bool:
         return self._stored_sizes.get(blob.hash) == blob.size_bytes

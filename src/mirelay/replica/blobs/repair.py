@@ -7,6 +7,7 @@ import aiohttp
 
 from mirelay.replica.blobs.archive_fallback import ArchiveFallback
 from mirelay.replica.blobs.collector import collect_garbage
+from mirelay.replica.blobs.deletion_monitor import monitor_deletions
 from mirelay.replica.blobs.fetcher import BlobFetcher
 from mirelay.replica.blobs.scrubber import BlobScrubber
 from mirelay.replica.runtime import ReplicaRuntime
@@ -31,6 +32,7 @@ class BlobRepair:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.fetcher.run())
             tasks.create_task(self.scrubber.run())
+            tasks.create_task(monitor_deletions(self._runtime, self._store))
             tasks.create_task(
                 collect_garbage(self._runtime, self._store, self.fetcher, is_protected)
             )

@@ -17,6 +17,7 @@ from mirelay.protocol.records import Version
 from mirelay.replica.blobs.rebuilder import REBUILD_ERRORS, ArchiveRequiredError, VersionRebuilder
 from mirelay.replica.blobs.repair import BlobRepair
 from mirelay.replica.blobs.whole_model import list_model_parts
+from mirelay.replica.public_errors import create_storage_error
 from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.replica.serving.channel import FileRange
 from mirelay.replica.serving.quotas import Quotas
@@ -91,7 +92,7 @@ class ServedFiles:
                 try:
                     is_intact = await self._scrubber.verify_blob(blob_hash)
                 except OSError as error:
-                    raise RequestError(ErrorCode.STORAGE_UNAVAILABLE, str(error)) from error
+                    raise create_storage_error(error) from error
                 if not (is_intact and self._verified_files.add_path(path)):
                     return None
         return path
@@ -110,7 +111,7 @@ class ServedFiles:
         try:
             return await asyncio.to_thread(list_model_parts, snapshot_path, paths)
         except OSError as error:
-            raise RequestError(ErrorCode.STORAGE_UNAVAILABLE, str(error)) from error
+            raise create_storage_error(error) from error
 
     async def fetch_archived_blob(
         self, state: LedgerState, blob_hash: str, quota_key: str | None
@@ -122,7 +123,7 @@ class ServedFiles:
             try:
                 blob = await self._rebuilder.fetch_archived_blob(state, blob_hash)
             except OSError as error:
-                raise RequestError(ErrorCode.STORAGE_UNAVAILABLE, str(error)) from error
+                raise create_storage_error(error) from error
         self._runtime.record_stored_blob(blob)
         return self._blobs.get_path(blob_hash)
 
@@ -143,9 +144,7 @@ class ServedFiles:
             if isinstance(error, BlobUnavailableError):
                 with contextlib.suppress(OSError):
                     await self._scrubber.verify_blob(error.blob_hash)
-            raise RequestError(
-                ErrorCode.STORAGE_UNAVAILABLE, f"Cannot rebuild version {version} now: {error}"
-            ) from error
+            raise create_storage_error(error, f"rebuild version {version}") from error
         self._rebuilder.pin_version(record)
         return path
 
@@ -155,7 +154,7 @@ class ServedFiles:
         try:
             path = await self._verify_weights(weights_hash, checkpoint_path)
         except OSError as error:
-            raise RequestError(ErrorCode.STORAGE_UNAVAILABLE, str(error)) from error
+            raise create_storage_error(error) from error
         if path is None:
             raise RequestError(ErrorCode.NOT_FOUND, f"No stored weights have hash {weights_hash}.")
         return path

@@ -10,6 +10,7 @@ from mirelay.protocol.checkpoints import CHECKPOINT_HEADER, HASH_HEADER, parse_c
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.replica.checkpoints import refuse_lost_checkpoint, require_checkpoint, require_index
 from mirelay.replica.disk.snapshot_database import UnusableSnapshotError
+from mirelay.replica.public_errors import create_storage_error
 from mirelay.replica.routes.priority_tokens import find_token_account
 from mirelay.replica.runtime import ReplicaRuntime, get_monotonic_ms
 from mirelay.replica.serving.downloads import Download, create_json_download
@@ -55,9 +56,7 @@ class ProtocolMiddleware:
         except RequestError as error:
             response = create_error_response(error)
         except UnusableSnapshotError as error:  # The runtime raises it too, at its next step.
-            response = create_error_response(
-                RequestError(ErrorCode.STORAGE_UNAVAILABLE, str(error))
-            )
+            response = create_error_response(create_storage_error(error, "read its state snapshot"))
         except web.HTTPClientError as error:
             code = _ROUTING_ERROR_CODES.get(error.status, ErrorCode.MALFORMED_REQUEST)
             message = f"{request.method} {request.path[:200]}: {error.reason}."

@@ -1,0 +1,26 @@
+# F1713: a second recovery made a revoked key valid again
+
+**Found by** an independent, model-run test of suspected losses, on real processes.
+
+**Symptom.** After a disaster recovery, a leaked validator was replaced. A second restore within 24 hours, or the remedy that a replica printed for
+two histories, let it accept a turn again.
+
+**Cause.** The guard tested only the age of the reissued keys. `accept-restore` then committed the same file of members again, with the key that had
+been revoked since. The printed remedy predated key epochs.
+
+**Fix.** There are two cases. If the continued log already has the epoch, the old keys would be valid from the start, so `backup restore` and
+`--accept-data-loss` refuse. If it lacks the epoch, no validator is admitted before `accept-restore`, which now gives a discarded key to each
+validator whose issued generation exceeds the ledger's, and refuses if a replica was replaced since the reissue. That also repeats a validator's
+revocation after `--keep-keys` or a disk snapshot. The printed remedies name `reissue-keys`.
+
+**Rejected.** A marker beside the configuration, written when a replica first serves under an epoch: the systemd unit makes that directory read-only,
+and the operator's copy never starts. [F853](F853-restore-loses-revocation.md) had rejected `issued-validators.json`, because it also records a
+replacement that never committed. But the operator wanted that key revoked too, and the command names the validator to replace.
+
+**What remains.** If the operator skips `reissue-keys`, by `--keep-keys` or an unnoticed snapshot, a revoked validator is valid until
+`accept-restore`, and a revoked replica until it is replaced again. A discarded key could cost the ledger its majority.
+
+**Cost.** Both commands read the log once more. After `--keep-keys`, a validator whose replacement was lost is absent until it is replaced again.
+
+**Test.** `test_restore_without_new_keys_repeats_a_lost_revocation` and `test_keys_of_an_earlier_recovery_do_not_serve_another` in
+`tests/end_to_end/test_recovery_keys.py`.

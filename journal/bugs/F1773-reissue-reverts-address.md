@@ -1,0 +1,19 @@
+# F1773: `reissue-keys` gave a replaced replica its old address
+
+**Found by** an independent, model-run test of backups.
+
+**Symptom.** After `replace replica 2 --host NEW`, a disaster recovery wrote the retired address into every configuration and the invite. Replica 2
+could not bind, and no leader was elected.
+
+**Cause.** `reissue-keys` reads `replica-N/config.toml`, which `replace` leaves unchanged.
+
+**Fix.** `replace` records the new address in the operator's directory, with the one that the file had. `reissue-keys` uses it unless the file was
+edited since, and prints every address.
+
+**Rejected.** Rewriting the file: on one machine it is the revoked replica's own, whose supervisor would then take the successor's ports.
+
+**What remains.** A move that 0.4.0 or another copy of the operator's directory made is not recorded. The printed addresses show it.
+
+**Cost.** One more file in the operator's directory for each replaced replica.
+
+**Test.** `test_reissued_replica_keeps_its_newest_address` in `tests/end_to_end/test_recovery_keys.py`.
