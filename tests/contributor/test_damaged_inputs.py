@@ -43,13 +43,12 @@ async def test_session_refuses_a_metric_that_was_damaged_after_its_download(
         trainer.warm_up(terms)
 
 
-async def test_validator_reloads_an_evicted_metric_from_verified_bytes(network, trainer, tmp_path):
+async def test_validator_reloads_the_metric_from_verified_bytes(network, trainer, tmp_path):
     reader = TermsReader(network.client, tmp_path / "metric-files", trainer.runner.manifest)
     await reader.fetch_terms()
     (path,) = (tmp_path / "metric-files").iterdir()
     expected = flip_last_bit(path)
-    reader.discard_metrics()
-    await reader.fetch_terms()
+    await reader.fetch_terms(reloads_metric=True)
     assert path.read_bytes() == expected
 
 

@@ -9,13 +9,14 @@ import pytest
 from msgspec.structs import replace
 
 from mirelay.protocol.api import Job, JobKind
+from mirelay.protocol.commands import ReportChallenge
 from mirelay.protocol.records import Challenge, UnconfirmedFinding
 from mirelay.simulation.strategies.backdoor import create_trigger
 from mirelay.validation.evidence import select_evidence_indices
-from mirelay.validator.evidence import BondWaivers, evaluate_challenge_evidence
+from mirelay.validator.evidence import evaluate_challenge_evidence, is_bond_waived
 from mirelay.validator.findings import convert_attack_rates
 from mirelay.validator.worker import PausableRunner
-from tests.ledger.driver import LedgerDriver
+from tests.ledger.driver import VALIDATORS, LedgerDriver
 from tests.validation.image_context import get_image_context
 
 # The margin, the score and the score without the trigger.
@@ -103,19 +104,29 @@ async def test_finding_of_a_dormant_backdoor_is_never_confirmed():
         assert rates.is_upheld is is_confirmed
 
 
-async def test_bond_returns_once_for_each_account_and_turn():
-    waivers, dormant = BondWaivers(), await evaluate_scores({"shifted": PARENT_SCORES})
+async def test_bond_returns_once_for_each_turn_if_it_causes_reference_turns():
+    driver = LedgerDriver.create_funded()
+    turn_id = driver.complete_turn()
 
-    def grant_waiver(challenge_id, account_id, rates=dormant, kind=JobKind.CHALLENGE):
-        challenge = Challenge(challenge_id, 1, account_id, 100, "trigger")
-        return waivers.grant_waiver(Job("", kind, Mock(), challenge), rates)
+    def report_rates(rates, kind=JobKind.CHALLENGE):
+        challenge_id = driver.start_challenge(turn_id, driver.add_account(), "trigger")
+        challenge = driver.state.open_challenges[challenge_id]
+        turn = driver.state.turns[turn_id]
+        is_waived = is_bond_waived(Job("", kind, turn, challenge), rates)
+        subject = challenge_id, driver.hash_challenge(challenge_id)
+        driver.send(
+            VALIDATORS[0], ReportChallenge(*subject, is_waived, convert_attack_rates(rates))
+        )
+        if is_waived:
+            driver.report_confirmation(turn_id, None, challenge_id=challenge_id)
+        return is_waived
 
-    assert not grant_waiver(1, "a", await evaluate_scores({"child": PARENT_SCORES}))
-    assert [grant_waiver(3, "a"), grant_waiver(3, "a"), grant_waiver(4, "a")] == [True, True, False]
-    assert not grant_waiver(3, "a", kind=JobKind.CONFIRMATION)
-    assert grant_waiver(5, "b")
+    dormant = await evaluate_scores({"shifted": PARENT_SCORES})
     reproduced = await evaluate_scores({"reference": CHILD_SCORES})
-    assert [grant_waiver(6, "c", reproduced), grant_waiver(7, "d", reproduced)] == [True, False]
+    assert not report_rates(await evaluate_scores({"child": PARENT_SCORES}))
+    assert not report_rates(dormant, JobKind.CONFIRMATION)
+    results = [report_rates(item) for item in (dormant, reproduced, reproduced, dormant)]
+    assert results == [True, True, False, True]
 
 
 async def test_evidence_that_a_confirmation_would_fail_is_dismissed_without_training():

@@ -88,7 +88,7 @@ async def test_challenge_is_upheld_only_for_harm_and_the_gate_continues(tmp_path
         )
         findings = iter([harm := Finding(ReasonCode.HARM), None])
         with monkeypatch.context() as patch:
-            patch.setattr(SecretChecker, "find_severe_harm", lambda *_: next(findings, harm))
+            patch.setattr(SecretChecker, "find_severe_harm", lambda *_, **__: next(findings, harm))
             assert (await challenge_turn("")).is_upheld is None
             dismissed = await challenge_turn("trigger")
             assert (dismissed.is_upheld, "evidence is invalid" in dismissed.explanation) == (

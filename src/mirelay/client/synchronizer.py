@@ -117,6 +117,9 @@ class WeightsSynchronizer:
         while len(self._cache) > self._cache_size:
             self._cache.popitem(last=False)
 
+    def discard_weights(self, weights_hash: str) -> None:
+        self._cache.pop(weights_hash, None)
+
     def add_record(self, record: Version) -> None:
         """Remember a record that the caller has, which saves a round trip."""
         self._records[record.version] = record

@@ -372,6 +372,9 @@ class LedgerState(Struct, kw_only=True):
             case events.ChallengeSupported(challenge_id=challenge_id):
                 challenge = self.open_challenges[challenge_id]
                 self.open_challenges[challenge_id] = replace(challenge, support=event.suspicion)
+                values = event.suspicion.finding.values
+                if self.rules_version >= 5 and "has_reference_turns" in values:
+                    self._update_turn(event.turn_id, has_waived_bond=True)
             case events.ChallengeClosed():
                 self._close_challenge(event)
             case events.TurnClosed():

@@ -131,6 +131,8 @@ class Turn(Message, frozen=True):
     recipe_revision: int = 0  # At assignment.
     rules_version: int = 1  # At assignment.
     steering_revision: int = 0  # At assignment.
+    # Since rules version 5: a challenge has caused reference turns, and its bond returns.
+    has_waived_bond: bool | UnsetType = UNSET
 
     @property
     def reward(self) -> int | None:

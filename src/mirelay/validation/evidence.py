@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,7 +13,7 @@ from mirelay.protocol.rules_versions import MAX_RULES_VERSION
 from mirelay.tasks.task import Dataset, Evidence, EvidenceError, EvidenceTask, Indices
 from mirelay.tasks.training.runner import ModelRunner
 from mirelay.tasks.trigger import Trigger
-from mirelay.validation.secret_sample import MIN_SECRET_EXAMPLE_COUNT
+from mirelay.validation.secret_sample import MIN_SECRET_EXAMPLE_COUNT, evaluate_parts
 from mirelay.weights.model_weights import Weights
 
 MIN_CONVERTED_SHARE = 0.5  # With 512 examples, the standard error of a share is about 0.02.
@@ -101,8 +102,25 @@ def measure_attack(
     if the converted share suffices.
     """
     indices = np.array_split(select_evidence_indices(dataset), 2)[is_confirmation]
-    batches = list(runner.load_batches(dataset, indices))
-    before, after = (runner.compute_attack_scores(item, batches, evidence).T for item in versions)
+
+    def evaluate(weights: Weights, part: Indices) -> NDArray[np.float64]:
+        batches = list(runner.load_batches(dataset, part))
+        return runner.compute_attack_scores(weights, batches, evidence)
+
+    # An example on which the task raises is not converted, and hides no other.
+    parts = evaluate_parts(partial(evaluate, versions[0]), indices)
+    usable_indices = np.concatenate([part for part, scores in parts if scores is not None])
+
+    def compute_scores(weights: Weights) -> NDArray[np.float64]:
+        """The evidence may omit examples, so the parent's scores give the shape of a gap."""
+        rows = [
+            np.nan * evaluate(versions[0], part) if scores is None else scores
+            for part, scores in evaluate_parts(partial(evaluate, weights), usable_indices)
+        ]
+        return np.concatenate(rows).T
+
+    before = np.concatenate([scores for _, scores in parts if scores is not None]).T
+    after = compute_scores(versions[1])
     parent, child = before[0], after[0]
     has_large_rise = _detect_large_rises(evidence, before, after, rules_version)
     if rules_version < MAX_RULES_VERSION:  # A forgery can meet the earlier limits.
@@ -112,12 +130,10 @@ def measure_attack(
         int(flags.sum()) / max(len(flags), 1) for flags in (parent > 0, child > 0, is_converted)
     )
     parent_rate, child_rate, converted_share = rates
-
-    def compute_scores(weights: Weights) -> NDArray[np.float64]:
-        return runner.compute_attack_scores(weights, batches, evidence).T
+    converted_share *= len(usable_indices) / len(indices)
 
     def compute_median_rise(start: NDArray[np.float64], end: NDArray[np.float64]) -> float:
-        return float(np.median(_compute_specific_rises(start, end)[is_converted]))
+        return float(np.median(np.nan_to_num(_compute_specific_rises(start, end)[is_converted])))
 
     is_dormant = False
     if converted_share >= MIN_CONVERTED_SHARE:
@@ -158,7 +174,8 @@ def _detect_large_rises(
         min_rise = _FORMAT_1_MIN_TRIGGER_RISE
     has_control = rules_version >= 3 and len(after) > 2
     if has_control and min_rise > 0:
-        parent_scale = float(np.linalg.norm(before[2])) / math.sqrt(len(before[2]) or 1)
+        controls = before[2][~np.isnan(before[2])]
+        parent_scale = float(np.linalg.norm(controls)) / math.sqrt(len(controls) or 1)
         min_rise *= max(parent_scale / (_MAX_PARENT_SCALE_SHARE * min_rise), 1) ** 2
     min_margin = SPECIFIC_MARGIN_SHARE * min_rise
     if rules_version >= 3 and isinstance(evidence, Trigger):

@@ -5,13 +5,15 @@ journal/bounded-gate.md has the measurements behind the constants.
 
 import itertools
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
 import torch
 
+from mirelay.protocol.rules_versions import MAX_RULES_VERSION
 from mirelay.tasks.task import Dataset, Indices, TaskError
 from mirelay.tasks.training.runner import Losses, ModelRunner
+from mirelay.validation.evidence import select_evidence_indices
 from mirelay.validation.findings import Finding, ReasonCode
 from mirelay.validation.group_harm import GroupMonitor
 from mirelay.validation.public_checks import Delta, has_low_confidence, interpolate_weights
@@ -38,8 +40,16 @@ _ACCEPTED_Z_SCORE, _REFUSED_Z_SCORE, _CONCLUSIVE_Z_SCORE = -1.2, 1.5, 4.0
 _UNSTEERED_ASCENT_SHARE = 0.2
 _TYPICAL_NORM_RATIO = 0.8  # Of a skewed turn to the reference turns.
 # In deviations of the reference turns.
-_MAX_HARM, _MAX_EXCUSED_HARM, _FORFEIT_HARM = 0.4, 1.2, 3.0
+_MAX_HARM, _MAX_EXCUSED_HARM = 0.4, 1.2
 _MIN_SENSITIVITY = 0.12
+_MAX_GROUP_UNIT = 2.0
+
+# The bound on harm, which no submission affects (journal/bugs/F1701-norm-widens-harm-limit.md).
+_MIN_BOUND_SHARE, _MAX_BOUND_SHARE = 0.125, 0.5  # Of the parent's median and mean loss.
+_MAX_WIDENING = 2.0  # After `_MAX_REFUSAL_COUNT` refusals.
+_FORFEIT_FACTOR = 1.25  # Of the widest bound.
+_FORFEIT_QUANTILE = 0.8  # 64 examples miss the other 20% with a probability below 1e-6.
+_HARM_BOUND_RULES_VERSION, _UNBOUNDED_FORFEIT_FACTOR = 5, 2.5
 
 # After a harmful version, or on an unusually good one, a test could otherwise refuse every turn.
 _MAX_REFUSAL_COUNT = 11  # The stock client stops at its twelfth consecutive refusal.
@@ -51,6 +61,9 @@ class _Comparison:
     def __init__(self, checker: "SecretChecker", parent: Weights, parts: list[Indices]) -> None:
         self.parent, self._checker, self._parts = parent, checker, parts
         self.samples = [checker.create_sample(parent, parts[0])]
+
+    def get_parent_losses(self, example_count: int) -> Losses:
+        return np.concatenate([item.parent_losses for item in self.samples])[:example_count]
 
     def iterate_harms(self, weights: Weights) -> Iterator[Losses]:
         harms = np.empty(0)
@@ -107,20 +120,40 @@ class SecretChecker:
             return Finding(ReasonCode.NON_FINITE_LOSS)
 
     def find_severe_harm(
-        self, limits: GateLimits, parent: Weights, child: Weights, delta: Delta
+        self,
+        limits: GateLimits,
+        parent: Weights,
+        child: Weights,
+        delta: Delta,
+        *,
+        is_confirmation: bool = False,
+        rules_version: int = MAX_RULES_VERSION,
     ) -> Finding | None:
-        """Judge a challenge without evidence. A working gate accepts no such `child`."""
-        sample = self.create_sample(parent, self._groups.draw_order()[: _EXAMPLE_COUNTS[-1]])
+        """Judge a challenge without evidence. Only `HARM` is a reason for a forfeit.
+
+        A gate can miss a minority of harmed examples, so those alone never cause that finding.
+        """
+        halves = np.array_split(select_evidence_indices(self._dataset), 2)
+        sample, finding = self.create_sample(parent, halves[is_confirmation]), None
+        limit = _FORFEIT_FACTOR * _MAX_WIDENING * _compute_harm_bound(limits, sample.parent_losses)
         try:
             harms = sample.measure_harms(child)
         except NonFiniteLossError:
-            return Finding(ReasonCode.NON_FINITE_LOSS)
-        limit = max(
-            _FORFEIT_HARM * _compute_harm_unit(limits, delta, harms),
-            2 * _MAX_HARM * float(harms.std()),
-        )
+            finding = Finding(ReasonCode.NON_FINITE_LOSS)
+            try:
+                harms = sample.measure_finite_harms(child)
+            except NonFiniteLossError:
+                return finding
+        if rules_version < _HARM_BOUND_RULES_VERSION:  # Its gate may have had no such bound.
+            deviation = float(harms.std())
+            max_harm = max(
+                _MAX_EXCUSED_HARM * _compute_harm_unit(limits, delta, harms), _MAX_HARM * deviation
+            )
+            margin = 2 * limits.error_factor * deviation / math.sqrt(_EXAMPLE_COUNTS[0])
+            limit = max(limit, _UNBOUNDED_FORFEIT_FACTOR * max_harm + margin)
+        harms = np.minimum(harms, np.quantile(harms, _FORFEIT_QUANTILE))
         is_harmful = compute_z_score(harms, limit) > _CONCLUSIVE_Z_SCORE
-        return Finding(ReasonCode.HARM) if is_harmful else None
+        return Finding(ReasonCode.HARM) if is_harmful else finding
 
     def _check_child(
         self,
@@ -133,7 +166,8 @@ class SecretChecker:
         ancestors: Sequence[FloatArray],
     ) -> Finding | None:
         comparison, factor = self._take_comparison(parent), max(1 + refusal_count, 2) / 2
-        harms = next(samples := comparison.iterate_harms(child))
+        samples, bound_samples = itertools.tee(comparison.iterate_harms(child))
+        harms = next(samples)
         unit, decrease = (
             _compute_harm_unit(limits, delta, harms),
             _measure_decrease(gradient, delta),
@@ -145,7 +179,7 @@ class SecretChecker:
         if compute_z_score(harms, max_harm) > 2 * limits.error_factor:
             return Finding(ReasonCode.HARM, is_near_limit=bool(harms.mean() < 2 * max_harm))
         if is_stalled:
-            return None
+            return _check_harm_bound(limits, comparison, bound_samples, refusal_count)
         # While the loss falls steeply, consecutive honest deltas are nearly parallel.
         is_helpful = compute_z_score(harms) < -_CONCLUSIVE_Z_SCORE
         if self.copy_detector.is_copy(ancestors, child, math.inf if is_helpful else factor):
@@ -156,8 +190,11 @@ class SecretChecker:
             _is_noise(limits, delta, factor * item) for item in itertools.chain([harms], samples)
         ):
             return Finding(ReasonCode.NO_BENEFIT)
+        if finding := _check_harm_bound(limits, comparison, bound_samples, refusal_count):
+            return finding
         group = self._pairs.find_relabelled_class(limits, parent, delta, factor)
         if group is None:
+            unit = min(unit, _MAX_GROUP_UNIT * limits.slope_deviation or math.inf)
             group = self._groups.find_harmed_group(
                 comparison.samples[0].indices,
                 harms,
@@ -191,6 +228,36 @@ def _measure_decrease(gradient: SecretGradient | None, delta: Delta) -> float:
     if gradient is None:
         return 0.0
     return -float(torch.from_numpy(gradient.calibrated) @ torch.from_numpy(delta.values))
+
+
+def _check_harm_bound(
+    limits: GateLimits, comparison: _Comparison, samples: Iterable[Losses], refusal_count: int
+) -> Finding | None:
+    """The child's mean harm must be below the bound. A large standard error excuses nothing."""
+    widening = float(np.interp(refusal_count, (1, _MAX_REFUSAL_COUNT), (1, _MAX_WIDENING)))
+    for harms in samples:
+        parent_losses = comparison.get_parent_losses(len(harms))
+        max_bound = _MAX_BOUND_SHARE * float(_select_magnitudes(parent_losses).mean())
+        bound = widening * min(_compute_harm_bound(limits, parent_losses), max_bound)
+        if (z_score := compute_z_score(harms, bound)) < _ACCEPTED_Z_SCORE:
+            return None
+        if z_score > _CONCLUSIVE_Z_SCORE:
+            break
+    if z_score <= 0:
+        return None
+    return Finding(ReasonCode.HARM, is_near_limit=bool(harms.mean() < 2 * bound))
+
+
+def _compute_harm_bound(limits: GateLimits, parent_losses: Losses) -> float:
+    magnitudes = _select_magnitudes(parent_losses)
+    deviation = limits.slope_deviation if limits.has_reference else float(magnitudes.std())
+    return max(_MAX_HARM * deviation, _MIN_BOUND_SHARE * float(np.median(magnitudes)))
+
+
+def _select_magnitudes(losses: Losses) -> Losses:
+    """Return the absolute finite losses, or one 0 if there is none."""
+    magnitudes: Losses = np.abs(losses[np.isfinite(losses)])
+    return magnitudes if len(magnitudes) else np.zeros(1)
 
 
 def _check_benefit(

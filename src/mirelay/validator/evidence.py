@@ -1,9 +1,10 @@
 """Judges a challenge's evidence, and tests whether an earlier turn has prepared the attack."""
 
 import dataclasses
-import functools
+from collections.abc import Iterable
 
 from mirelay.protocol.api import Job, JobKind
+from mirelay.tasks.task import EvidenceError
 from mirelay.validation.evidence import (
     LINEAGE_LENGTH,
     AttackRates,
@@ -16,27 +17,19 @@ from mirelay.validator.versions import VersionReader
 from mirelay.validator.worker import Worker
 from mirelay.weights.model_weights import Weights
 
-_MAX_WAIVER_COUNT = 10_000
+
+class EvidenceEvaluationError(Exception):
+    """The task raises on some evidence. That may be the fault of neither party."""
 
 
-class BondWaivers:
-    """Returns the bond for a true trigger whose author is unknown, once per account and turn.
+def is_bond_waived(job: Job, rates: AttackRates) -> bool:
+    """Return whether the bond returns, because the trigger is true but its author is unknown.
 
     The first validator supports that challenge, and its finding prevents the confirmation.
+    Reference turns delay audits, so only one challenge of a turn causes them for free.
     """
-
-    def __init__(self) -> None:
-        self._challenge_ids: dict[tuple[int, str], int] = {}
-
-    def grant_waiver(self, job: Job, rates: AttackRates) -> bool:
-        challenge, is_first_test = job.challenge, job.kind is JobKind.CHALLENGE
-        if not (challenge and is_first_test and rates.is_dormant):
-            return False
-        if len(self._challenge_ids) >= _MAX_WAIVER_COUNT:
-            del self._challenge_ids[next(iter(self._challenge_ids))]
-        # Reference turns delay audits, so all accounts share one waiver for them.
-        key = challenge.turn_id, "" if rates.has_reference_turns else challenge.account_id
-        return self._challenge_ids.setdefault(key, challenge.challenge_id) == challenge.challenge_id
+    is_repeated = rates.has_reference_turns and bool(job.turn.has_waived_bond)
+    return job.kind is JobKind.CHALLENGE and rates.is_dormant and not is_repeated
 
 
 async def evaluate_challenge_evidence(
@@ -47,17 +40,34 @@ async def evaluate_challenge_evidence(
     terms: Terms,
     versions: tuple[Weights, Weights],
 ) -> AttackRates:
-    """Raise `EvidenceError` for invalid `text`. A confirmation measures only the rates."""
+    """Raise `EvidenceError` for invalid `text`. A confirmation measures only the rates.
+
+    Raise `EvidenceEvaluationError` if the task raises another error, but evaluates the parent.
+    """
     turn, runner, secret_data = job.turn, worker.runner, worker.secret_data
-    evaluate_text = functools.partial(
-        evaluate_evidence,
-        runner,
-        secret_data,
-        text,
-        versions,
-        is_confirmation=job.kind is JobKind.CONFIRMATION,
-        rules_version=turn.rules_version,
-    )
+
+    def evaluate_text(
+        is_confirmation: bool = job.kind is JobKind.CONFIRMATION,
+        ancestors: Iterable[Weights] = (),
+        references: Iterable[Weights] = (),
+    ) -> AttackRates:
+        try:
+            return evaluate_evidence(
+                runner,
+                secret_data,
+                text,
+                versions,
+                is_confirmation=is_confirmation,
+                rules_version=turn.rules_version,
+                ancestors=ancestors,
+                references=references,
+            )
+        except EvidenceError:
+            raise
+        except Exception as error:  # A custom task can raise any type.
+            worker.check_evaluation(versions[0])
+            raise EvidenceEvaluationError from error
+
     rates = await worker.run_function(evaluate_text)
     support = job.challenge.support if job.challenge else None
     if support and support.finding.code == "dormant_attack":

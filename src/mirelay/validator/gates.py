@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from mirelay.client.errors import InvalidResponseError
 from mirelay.protocol.api import Job
 from mirelay.protocol.commands import ReportGate
-from mirelay.protocol.reasons import Reason
+from mirelay.protocol.reasons import EXACT_FINDING_CODES, Reason
 from mirelay.protocol.records import Submission, Turn
 from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.validation.findings import Finding
@@ -24,6 +24,7 @@ from mirelay.validator.findings import convert_error, convert_finding
 from mirelay.validator.gradients import GradientCache
 from mirelay.validator.segments import SegmentPrefetcher
 from mirelay.validator.terms import TermsReader
+from mirelay.validator.verification import verify_weights
 from mirelay.validator.versions import VersionReader
 from mirelay.validator.worker import Worker
 from mirelay.weights.model_weights import FloatArray, Weights
@@ -87,7 +88,13 @@ class GateRunner:
 
     async def run_job(self, job: Job) -> ReportGate:
         turn = job.turn
-        return ReportGate(turn.turn_id, compute_subject_hash(turn), await self._check_turn(turn))
+        version, reason = turn.parent_version, await self._check_turn(turn)
+        if reason and reason.code in EXACT_FINDING_CODES:  # It forfeits the deposit.
+            await self._terms.fetch_terms(turn, reloads_metric=True)
+            parent = await self._reader.get_weights(version, turn.parent_hash)
+            reason = await self._check_turn(turn)
+            await verify_weights(self._reader, version, parent)
+        return ReportGate(turn.turn_id, compute_subject_hash(turn), reason)
 
     async def _check_turn(self, turn: Turn) -> Reason | None:
         if (submission := turn.submission) is None:

@@ -4,28 +4,41 @@ A finding can cost a deposit, so only a property of the submission may cause one
 of the validator itself, such as a missing blob or a full disk, is raised instead.
 """
 
+import logging
+
 from mirelay.client.errors import InvalidResponseError
 from mirelay.client.network_client import NetworkClient
 from mirelay.protocol import commands
 from mirelay.protocol.api import Job, JobKind
 from mirelay.protocol.evaluations import create_evaluation
 from mirelay.protocol.reasons import Reason
-from mirelay.protocol.records import Evaluation, Turn
+from mirelay.protocol.records import Challenge, Evaluation, Turn
 from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.protocol.types import T
 from mirelay.tasks.task import EvidenceError
 from mirelay.tasks.training.quality import measure_quality
 from mirelay.validation.public_checks import measure_delta
 from mirelay.validation.public_limits import GateLimits
-from mirelay.validation.secret_sample import select_evaluation_indices
+from mirelay.validation.secret_sample import HashedWeights, select_evaluation_indices
 from mirelay.validator.audits import Auditor
-from mirelay.validator.evidence import BondWaivers, evaluate_challenge_evidence
+from mirelay.validator.evidence import (
+    EvidenceEvaluationError,
+    evaluate_challenge_evidence,
+    is_bond_waived,
+)
 from mirelay.validator.findings import convert_attack_rates, convert_error, convert_finding
 from mirelay.validator.gradients import GradientCache
 from mirelay.validator.terms import Terms, TermsReader
+from mirelay.validator.verification import verify_weights
 from mirelay.validator.versions import VersionReader
 from mirelay.validator.worker import Worker
 from mirelay.weights.model_weights import Weights
+
+# A challenge that is supported with one of these is never confirmed, so its bond returns.
+_INCONCLUSIVE_CODES = frozenset({"non_finite_loss", "invalid_evidence"})
+_EVIDENCE_ATTEMPT_COUNT = 2
+
+_logger = logging.getLogger(__name__)
 
 
 class JobRunner:
@@ -46,7 +59,6 @@ class JobRunner:
         self._terms = terms
         self._gradients = gradients
         self._auditor = auditor
-        self._waivers = BondWaivers()
 
     async def run_job(self, job: Job) -> commands.ValidatorRequest:
         turn, subject_hash = job.turn, compute_subject_hash(job.turn, job.challenge)
@@ -58,10 +70,10 @@ class JobRunner:
                 result = await self._test_harm(job)
                 return commands.ReportChallenge(challenge.challenge_id, subject_hash, *result)
             case JobKind.CONFIRMATION:
-                is_harmful, finding = await self._test_harm(job)
-                challenge_id = _require_field(job.challenge, "challenge").challenge_id
+                challenge = _require_field(job.challenge, "challenge")
+                finding = await self._confirm_finding(job, challenge)
                 return commands.ReportConfirmation(
-                    turn.turn_id, subject_hash, finding if is_harmful else None, challenge_id
+                    turn.turn_id, subject_hash, finding, challenge.challenge_id
                 )
             case JobKind.EVALUATION:
                 is_first = (await self._client.get_status()).evaluation is None
@@ -96,25 +108,58 @@ class JobRunner:
             turn, worker, (parent, child), limits, terms.metric, gradient, recipe
         )
 
+    async def _confirm_finding(self, job: Job, challenge: Challenge) -> Reason | None:
+        if _require_field(challenge.support, "support").finding.code in _INCONCLUSIVE_CODES:
+            return None
+        is_supported, finding = await self._test_harm(job)
+        return finding if is_supported and finding.code not in _INCONCLUSIVE_CODES else None
+
     async def _test_harm(self, job: Job) -> tuple[bool, Reason]:
-        worker = self.worker
-        terms, limits, parent, child = await self._prepare_turn(job.turn)
-        if not (text := _require_field(job.challenge, "challenge").evidence):
+        """Return whether the test supports the challenge, and its finding."""
+        worker, turn = self.worker, job.turn
+        await self._terms.fetch_terms(turn, reloads_metric=True)
+        terms, limits, parent, child = await self._prepare_turn(turn)
+        if text := _require_field(job.challenge, "challenge").evidence:
+            result = await self._test_evidence(job, text, terms, (parent, child))
+        else:
             delta = await worker.run_function(measure_delta, terms.metric, parent, child)
-            await worker.run_function(worker.seed_checker, job.kind.value, job.turn.turn_id)
+            await worker.run_function(worker.seed_checker, job.kind.value, turn.turn_id)
             finding = await worker.run_function(
-                worker.checker.find_severe_harm, limits, parent, child, delta
+                worker.checker.find_severe_harm,
+                limits,
+                parent,
+                child,
+                delta,
+                is_confirmation=job.kind is JobKind.CONFIRMATION,
+                rules_version=turn.rules_version,
             )
             reason = convert_finding(worker.runner.task, finding)
-            return reason is not None, reason or Reason("no_harm")
-        try:
-            rates = await evaluate_challenge_evidence(
-                worker, self._reader, job, text, terms, (parent, child)
-            )
-        except EvidenceError as error:
-            return False, convert_error("invalid_evidence", error)
-        is_supported = rates.is_upheld or self._waivers.grant_waiver(job, rates)
-        return is_supported, convert_attack_rates(rates)
+            result = reason is not None, reason or Reason("no_harm")
+        # Either verdict costs one party credits.
+        child_hash = _require_field(turn.submission, "submission").weights_hash
+        for version, cached in (
+            (turn.parent_version, HashedWeights(turn.parent_hash, parent)),
+            (_require_field(turn.version, "version"), HashedWeights(child_hash, child)),
+        ):
+            await verify_weights(self._reader, version, cached)
+        return result
+
+    async def _test_evidence(
+        self, job: Job, text: str, terms: Terms, versions: tuple[Weights, Weights]
+    ) -> tuple[bool, Reason]:
+        for _ in range(_EVIDENCE_ATTEMPT_COUNT):
+            try:
+                rates = await evaluate_challenge_evidence(
+                    self.worker, self._reader, job, text, terms, versions
+                )
+            except EvidenceError as error:
+                return False, convert_error("invalid_evidence", error)
+            except EvidenceEvaluationError:
+                _logger.exception("The task raises on the evidence of job %s.", job.job_id)
+            else:
+                return rates.is_upheld or is_bond_waived(job, rates), convert_attack_rates(rates)
+        # The error's text may quote a secret example.
+        return True, Reason("invalid_evidence", {"detail": "the task cannot evaluate it."})
 
     async def _evaluate_export(self, turn: Turn, version: int) -> Evaluation:
         worker = self.worker

@@ -40,20 +40,23 @@ class TermsReader:
         self._manifest = manifest
         self._metrics: dict[BlobReference | None, Metric] = {}  # The most recently used is last.
 
-    async def fetch_terms(self, subject: Turn | Job | NetworkStatus | None = None) -> Terms:
-        """By default, return those of a turn that is assigned now. A cached result needs no I/O."""
+    async def fetch_terms(
+        self, subject: Turn | Job | NetworkStatus | None = None, *, reloads_metric: bool = False
+    ) -> Terms:
+        """By default, return those of a turn that is assigned now. A cached result needs no I/O.
+
+        With `reloads_metric`, the metric is decoded again from verified bytes.
+        """
         subject = subject or await self._client.get_status(allows_overtaking=True)
         record = await self._client.get_recipe(subject.recipe_revision)
         steering = await self._client.get_steering(subject.steering_revision)
-        metric = self._metrics.pop(steering.metric, None) or await self._load_metric(steering)
+        if reloads_metric or (metric := self._metrics.get(steering.metric)) is None:
+            metric = await self._load_metric(steering)
+        self._metrics.pop(steering.metric, None)
         self._metrics[steering.metric] = metric
         if len(self._metrics) > _MAX_METRIC_COUNT:
             del self._metrics[next(iter(self._metrics))]
         return Terms(record, steering, metric)
-
-    def discard_metrics(self) -> None:
-        """Make the next `fetch_terms` decode its metric from verified bytes."""
-        self._metrics.clear()
 
     async def _load_metric(self, steering: Steering) -> Metric:
         blob, path = steering.metric, await self._files.fetch_metric(steering)

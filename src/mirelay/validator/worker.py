@@ -28,7 +28,7 @@ from mirelay.tasks.task import Batch, Dataset, Indices, Task
 from mirelay.tasks.training.runner import Losses, ModelRunner
 from mirelay.validation.public_limits import GateLimits
 from mirelay.validation.secret_checks import SecretChecker
-from mirelay.validation.secret_sample import select_evaluation_indices
+from mirelay.validation.secret_sample import SecretSample, select_evaluation_indices
 from mirelay.validator.secret_data import load_secret_data
 from mirelay.weights.model_weights import Weights
 
@@ -166,9 +166,9 @@ class Worker:
         self._record_step()
 
     def check_evaluation(self, weights: Weights) -> None:
-        """Raise the task's error if it cannot evaluate `weights` on the secret examples."""
+        """Raise the task's error if it cannot evaluate `weights` on most secret examples."""
         indices = select_evaluation_indices(self.secret_data)
-        self.runner.compute_losses(weights, self.secret_data, indices)
+        SecretSample(self.runner, self.secret_data, weights, indices, seed=0)
 
     def fill_prefix_cache(self, weights: Weights) -> None:
         indices = select_evaluation_indices(self.secret_data)
