@@ -88,7 +88,8 @@ class Validator(Client):
             evaluation = Evaluation(turn.version, 1, 0)
             return commands.ReportEvaluation(turn.turn_id, subject_hash, evaluation)
         if job.kind is JobKind.STEERING:
-            steering = Steering(version=turn.version, metric=self._upload_blob(job))
+            version = turn.version or turn.parent_version  # A failed turn has no version.
+            steering = Steering(version=version, metric=self._upload_blob(job))
             revisions = job.steering_revision + 1, job.recipe_revision
             return commands.ReportSteering(turn.turn_id, subject_hash, *revisions, steering)
         if job.kind is JobKind.UNDO:

@@ -33,7 +33,7 @@ class PromiseOracle:
         self.lineages = [()]  # By version: the turns that its weights consist of.
         self.inverses = [()]  # By version: the turn and the percentage of each that they contain.
         self.pending_undo_ids = set()
-        self.rate_factor = 1
+        self.rate_factors = [1]
 
     def check_entry(self, entry):
         assert entry.index == self.last_entry.index + 1
@@ -95,8 +95,14 @@ class PromiseOracle:
             case events.UndoCancelled():
                 self.pending_undo_ids.remove(self.lineages[event.version][-1])
             case events.SteeringChanged(steering=steering):
-                assert 0.5 <= steering.rate_factor / self.rate_factor <= 2
-                self.rate_factor = steering.rate_factor
+                if any(
+                    getattr(item, "restored_version", None) is not None
+                    for item in self.last_entry.events
+                ):
+                    assert steering.rate_factor in self.rate_factors
+                else:
+                    assert 0.5 <= steering.rate_factor / self.rate_factors[-1] <= 2
+                self.rate_factors.append(steering.rate_factor)
             case events.RoleChanged():
                 assert not self.pending_undo_ids
                 assert event.turn_id not in self.holder_parents

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from mirelay.ledger.refusal_rates import has_excess_refusals
 from mirelay.ledger.rules.pay_history import create_pay_outlook
 from mirelay.ledger.rules.review import compute_bond
+from mirelay.ledger.rules.steering import list_failed_turns
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.api import NetworkStatus
 from mirelay.protocol.overview import LedgerOverview
@@ -66,6 +67,7 @@ def create_network_status(state: LedgerState) -> NetworkStatus:
         pay=create_pay_outlook(state),
         pending_undo=state.next_undo,
         has_excess_refusals=has_excess_refusals(state),
+        failed_turn_count=len(list_failed_turns(state)),
         has_gate_timeouts=_count_gate_timeouts(state) >= _MIN_GATE_TIMEOUT_COUNT,
     )
 

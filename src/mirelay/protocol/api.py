@@ -103,6 +103,7 @@ class NetworkStatus(Message, frozen=True):
     evaluation: Evaluation | None = None  # The newest one of a version in the lineage.
     cold_start_index: int = 0  # The last entry before which entries may have been lost, or 0.
     has_excess_refusals: bool = False  # Under the current recipe.
+    failed_turn_count: int = 0  # On the head, by the self-check or the gate.
     has_gate_timeouts: bool = False  # The latest submissions got no verdict in `gate_timeout_ms`.
     pay: PayOutlook | None = None
     pending_undo: Undo | None = None  # Submissions wait for it.

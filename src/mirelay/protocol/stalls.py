@@ -35,6 +35,7 @@ NO_VALIDATOR = Stall("no_validator", StallScope.ASSIGNMENT, "No validator takes 
 _LEADER_PENDING = Stall(
     "leader_pending", StallScope.UNKNOWN, "The leader is changing, or is slow to answer."
 )
+_MIN_FAILED_TURN_COUNT = 12  # One stock client stops there.
 # A new leader cannot tell these from polls that have yet to arrive.
 _SOFT_STATE_CODES = ("no_validator", "nobody_online", "all_downloading")
 
@@ -134,6 +135,12 @@ def _check_gate(status: NetworkStatus) -> Iterator[Stall]:
     if status.has_excess_refusals:
         cause = "The gate is refusing many turns of several accounts, which may be honest."
         yield Stall("gate_refusals", StallScope.CONTRIBUTORS, cause)
+    elif status.failed_turn_count >= _MIN_FAILED_TURN_COUNT:
+        cause = (
+            f"{status.failed_turn_count} turns in a row have failed their self-check or the gate "
+            f"on version {status.version}. The learning rate may be too high."
+        )
+        yield Stall("turns_failing", StallScope.CONTRIBUTORS, cause)
 
 
 def _check_contributors(status: NetworkStatus, scheduler: SchedulerStatus) -> Iterator[Stall]:

@@ -260,6 +260,8 @@ def _list_jobs(state: LedgerState) -> list[Job]:
         # The id outlasts the head, so that a new version does not cancel the job.
         recipe_revision, revision = state.recipe_revision, state.steering_revision
         job_id = f"steering-{revision + 1}-{recipe_revision}-{len(state.reverts)}"
+        if turn.version is None:  # It has failed on the head, so the next version ends the job.
+            job_id += f"-{state.head.version}"
         jobs.append(Job(job_id, JobKind.STEERING, turn, None, recipe_revision, revision))
     return jobs
 

@@ -115,5 +115,8 @@ def _measure_parabola(
     runner: ModelRunner, start: Weights, end: Weights, dataset: Dataset, indices: Indices
 ) -> Parabola:
     points = start, average_weights([start, end]), end
-    losses = (float(runner.compute_losses(item, dataset, indices).mean()) for item in points)
-    return fit_parabola(*losses)
+    losses = np.stack([runner.compute_losses(item, dataset, indices) for item in points])
+    is_finite = np.isfinite(losses).all(axis=0)
+    if 2 * is_finite.sum() < np.isfinite(losses[0]).sum():  # The cause is `end`, not an example.
+        return Parabola(0.0, math.inf)
+    return fit_parabola(*(losses[:, is_finite].sum(axis=1) / max(is_finite.sum(), 1)).tolist())

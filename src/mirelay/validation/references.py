@@ -22,6 +22,8 @@ from mirelay.validation.public_limits import (
     DEFAULT_BITS_PER_PARAMETER,
     GateLimits,
     compute_peak_rate_factor,
+    decode_limits,
+    encode_limits,
     select_error_factor,
 )
 from mirelay.weights.manifest import Manifest, TensorRole
@@ -105,7 +107,7 @@ def measure_limits(
     norm = statistics.fmean(item.norm for item in references)
     step_ratio = max(max_step_count / reference_step_count, 1)
     buffer_limits = _derive_buffer_limits(head, references, step_ratio)
-    return GateLimits(
+    limits = GateLimits(
         step_count=step_count,
         max_step_count=max_step_count,
         learning_rate=recipe.learning_rate,
@@ -122,6 +124,8 @@ def measure_limits(
         - (_PRECONDITIONED_CONFIDENCE_MARGIN if recipe.is_preconditioned else _CONFIDENCE_MARGIN),
         slope_deviation=statistics.fmean(item.deviation for item in references),
     )
+    decode_limits(encode_limits(limits))  # It refuses NaN, infinity, and a norm of 0.
+    return limits
 
 
 def find_output_layer(manifest: Manifest, class_count: int) -> str | None:

@@ -1,11 +1,14 @@
 """Decodes the recipe and the limits of a turn. Importing this module does not import torch."""
 
+from contextlib import suppress
+
 from msgspec.structs import replace
 
 from mirelay.protocol.network import RecipeRecord
 from mirelay.protocol.steering import Steering
 from mirelay.tasks.task import Task
 from mirelay.tasks.training.recipe import RecipeSettings, create_recipe, decode_recipe
+from mirelay.validation.calibration import CalibrationError
 from mirelay.validation.public_limits import GateLimits, decode_limits
 
 
@@ -18,8 +21,16 @@ def load_turn_settings(
         recipe = create_recipe(task, {"optimizer": "task", "learning_rate": None})
     else:
         recipe = decode_recipe(record.recipe_json)
-    limits = decode_limits(steering.limits_json or record.calibration_json)
+    limits = decode_current_limits(record.calibration_json, steering)
     return scale_learning_rate(recipe, steering.rate_factor), limits
+
+
+def decode_current_limits(calibration_json: str, steering: Steering) -> GateLimits:
+    """The ledger accepts any `limits_json`, and an invalid one must not stop the next report."""
+    if steering.limits_json:
+        with suppress(CalibrationError):
+            return decode_limits(steering.limits_json)
+    return decode_limits(calibration_json)
 
 
 def scale_learning_rate(recipe: RecipeSettings, factor: float) -> RecipeSettings:

@@ -10,7 +10,7 @@ from mirelay.client.transfers import upload_segment
 from mirelay.protocol.api import NO_TURN_ID, Job
 from mirelay.protocol.commands import ReportSteering
 from mirelay.protocol.signing import SigningKey
-from mirelay.protocol.steering import STEERING_INTERVAL
+from mirelay.protocol.steering import MAX_METRIC_BYTES, STEERING_INTERVAL
 from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.protocol.types import BlobReference
 from mirelay.tasks.metric.blob import encode_metric
@@ -38,8 +38,13 @@ class SteeringRunner:
         self._terms = terms
 
     async def run_job(self, job: Job) -> ReportSteering:
-        terms, version = await self._terms.fetch_terms(job), job.turn.parent_version + 1
-        lineage = await self._reader.list_lineage(version, STEERING_INTERVAL + 1)
+        """A turn without a version has failed on the head, as have others."""
+        terms, version = await self._terms.fetch_terms(job), job.turn.parent_version
+        if not (has_failed_turns := job.turn.version is None):
+            version += 1
+        count = 1 if has_failed_turns else STEERING_INTERVAL + 1
+        lineage = await self._reader.list_lineage(version, count)
+        labels = (job.steering_revision,) if has_failed_turns else ()  # A repetition draws anew.
         versions = [
             (await self._reader.get_weights(record.version, record.weights_hash)).weights
             for record in lineage[:1] + lineage[1:][-1:]  # Those between are not read.
@@ -48,6 +53,7 @@ class SteeringRunner:
         recipe, _ = load_turn_settings(runner.task, terms.record)
         _, limits = terms.load_settings(runner.task, version)
         parameters = await self._client.get_parameters(job.turn.parameters_revision)
+        genesis = await self._client.get_genesis()
         steering, metric = await self.worker.run_function(
             measure_steering,
             runner,
@@ -58,9 +64,11 @@ class SteeringRunner:
             terms.metric,
             versions,
             version,
-            self.worker.create_generator("steering", lineage[-1].weights_hash),
+            self.worker.create_generator("steering", lineage[-1].weights_hash, *labels),
             has_metric=terms.steering.metric is not None,
             on_step=runner.start_step,
+            has_failed_turns=has_failed_turns,
+            max_metric_bytes=max(MAX_METRIC_BYTES, genesis.weights.size_bytes),
         )
         if metric is not None:
             steering = replace(steering, metric=await self._upload_metric(metric))

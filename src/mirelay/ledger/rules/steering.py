@@ -1,19 +1,43 @@
 """The validators' reports of the rate, the metric and the public limits."""
 
+from itertools import takewhile
+
+from msgspec.structs import replace
+
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol import commands, events
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.events import Event
+from mirelay.protocol.reasons import Reason, describe_reasons
 from mirelay.protocol.records import Turn
 from mirelay.protocol.subjects import require_subject
 
+_MIN_FAILED_TURN_COUNT = 3
+_SEARCHED_TURN_COUNT = 128
+_SELF_CHECK_REASON = Reason("withdrawn_self_check")
+# A settlement keeps only this text of its reason, so a new wording would change the rules.
+_SELF_CHECK_EXPLANATION = describe_reasons([_SELF_CHECK_REASON])
+
+
+def list_failed_turns(state: LedgerState) -> list[Turn]:
+    """Return the latest turns on the head that failed the self-check or the gate, newest first."""
+    turns = map(state.turns.__getitem__, range(len(state.turns), 0, -1)[:_SEARCHED_TURN_COUNT])
+    return [
+        turn
+        for turn in takewhile(lambda turn: turn.parent_version == state.head.version, turns)
+        if turn.recipe_revision == state.recipe_revision
+        and (turn.refusal or _has_failed_self_check(turn))
+    ]
+
 
 def find_unsteered_turn(state: LedgerState) -> Turn | None:
-    """Return the head's turn if a report is due."""
+    """If a report is due, return the head's turn, or else a turn that has failed on the head."""
     head = state.head
-    if state.closure or head.turn_id is None or head.version < state.steering.next_version:
+    if state.closure:
         return None
-    return state.turns[head.turn_id]
+    if head.turn_id is not None and head.version >= state.steering.next_version:
+        return state.turns[head.turn_id]
+    return next(iter(_list_unsteered_failures(state)), None)
 
 
 def report_steering(state: LedgerState, report: commands.ReportSteering) -> list[Event]:
@@ -27,11 +51,12 @@ def report_steering(state: LedgerState, report: commands.ReportSteering) -> list
             f"expected {expected_revisions}.",
         )
     version = steering.version
-    if (
-        turn.version != version
-        or version < previous.next_version
-        or not state.is_in_lineage(version)
-    ):
+    if turn.version == version:
+        is_due = version >= previous.next_version and state.is_in_lineage(version)
+    else:
+        is_on_head = version == turn.parent_version == state.head.version
+        is_due = is_on_head and bool(_list_unsteered_failures(state))
+    if not is_due:
         raise RequestError(
             ErrorCode.STATE_CONFLICT,
             f"Version {version} of turn {turn.turn_id} does not await a steering report.",
@@ -45,3 +70,38 @@ def report_steering(state: LedgerState, report: commands.ReportSteering) -> list
             f"{previous.rate_factor_micros}.",
         )
     return [events.SteeringChanged(report.revision, steering)]
+
+
+def restore_steering(state: LedgerState, version: int) -> list[Event]:
+    """Return to the newest record that was measured on `version` or on an ancestor.
+
+    A record without limits comes from the genesis or from a recipe change. Earlier ones may belong
+    to another optimizer, so the search ends there.
+    """
+    if state.rules_version < 5:
+        return []
+    for revision in range(state.steering_revision, -1, -1):
+        steering = state.steering_history[revision]
+        source = state.versions[steering.version].source_version
+        if steering.limits_json is None or (source <= version and state.is_in_lineage(source)):
+            break
+    if source > version:
+        steering = replace(steering, version=0)  # The next version makes a report due.
+    if steering == state.steering:
+        return []
+    return [events.SteeringChanged(state.steering_revision + 1, steering)]
+
+
+def _list_unsteered_failures(state: LedgerState) -> list[Turn]:
+    """Return the failed turns under the current record, if they are enough for a report."""
+    if state.rules_version < 5:
+        return []
+    revision = state.steering_revision
+    turns = [turn for turn in list_failed_turns(state) if turn.steering_revision == revision]
+    return turns if len(turns) >= _MIN_FAILED_TURN_COUNT else []
+
+
+def _has_failed_self_check(turn: Turn) -> bool:
+    if turn.deferral is not None:
+        return _SELF_CHECK_REASON in turn.deferral.reasons
+    return turn.settlement is not None and turn.settlement.explanation == _SELF_CHECK_EXPLANATION

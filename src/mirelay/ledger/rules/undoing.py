@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from mirelay.ledger.rules.settlement import close_turn
+from mirelay.ledger.rules.steering import restore_steering
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol import commands, events
 from mirelay.protocol.api import UndoTerms
@@ -129,6 +130,7 @@ def _restore_version(state: LedgerState, version: int, reasons: Reasons) -> list
             restored_version=restored.source_version,
         ),
         *map(events.UndoRequested, _list_lost_undos(state, version)),
+        *restore_steering(state, version),
     ]
     for turn in state.pending_turns:
         reasons = (Reason("parent_reverted", {"version": state.head.version}),)

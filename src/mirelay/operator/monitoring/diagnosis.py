@@ -36,6 +36,11 @@ _REMEDIES = {
         "Run `mirelay network set-recipe` with other settings, such as optimizer=adamw, and ask "
         "for collections that mix classes. If the accounts cheat, run `mirelay network exclude`."
     ),
+    "turns_failing": (
+        "Under rules version 5, validators lower a steered rate, so run `mirelay network "
+        "activate-rules` if they are inactive. Otherwise lower learning_rate with `mirelay network "
+        "set-recipe`. Contributors that have stopped must start again."
+    ),
     "queue_empty": "Give contributors the output of `mirelay network link`.",
     "nobody_online": (
         "Contributors must run `mirelay contribute`, reach the public ports, agree to "

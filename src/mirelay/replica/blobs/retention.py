@@ -65,7 +65,9 @@ class BlobRetention(msgspec.Struct):
                 case events.VersionsArchived():
                     released += self._archive_versions(event.archive.version_count, ledger)
                 case events.SteeringChanged(steering=Steering(metric=metric)):
-                    if metric is not None and metric.hash not in self.metric_names:
+                    # A restore returns to an earlier metric without naming it.
+                    is_named = metric is not None and NamedBlob(entry.index, metric) in released
+                    if metric is not None and is_named and metric.hash not in self.metric_names:
                         self.metric_names[metric.hash] = name = NamedBlob(entry.index, metric)
                         released.remove(name)
         return released
