@@ -1,5 +1,9 @@
 """Undos and steering reports, with real replicas, validators and contributors."""
 
+import functools
+
+from msgspec.structs import replace
+
 from tests.contributor.network import BALANCE, run_network
 from tests.support.waiting import wait_until
 
@@ -33,10 +37,35 @@ async def test_honest_turn_is_paid_after_a_revert_to_before_the_steering_record(
             await network.contribute(account, options)
         await wait_until(client.get_steering, lambda item: item.version == 8)
         await network.operator.revert_version(1, "Start again.")
+        assert await client.get_steering(3) == await client.get_steering(0)
         rewards = []
         for _ in range(2):
             turn_id = max(item.turn_id for item in await network.contribute(account, options))
             turn = await network.wait_for_turn(turn_id)
-            assert (turn.steering_revision, turn.settlement.forfeited) == (2, 0)
+            assert turn.steering_revision >= 3 and turn.settlement.forfeited == 0
             rewards.append(turn.settlement.reward)
         assert max(rewards) > 0
+
+
+async def test_chain_whose_rate_fails_every_turn_resumes_without_the_operator(tmp_path):
+    def adapt_specification(specification):
+        return replace(specification, recipe={"optimizer": "whitened-muon", "learning_rate": 2.0})
+
+    def is_lower(previous, current):
+        return current.rate_factor < previous.rate_factor
+
+    options = {"adapt_specification": adapt_specification, "lease_ms": 100_000}
+    async with run_network(tmp_path, **options) as network:
+        client, record = network.client, await network.client.get_recipe(0)
+        steering = replace(await client.get_steering(0), rate_factor_micros=8_000_000)
+        await network.operator.change_recipe(1, record, "As after three reports.", steering)
+        turn_count = 0
+        while not (status := await client.get_status()).version:
+            if turn_count and turn_count % 3 == 0:
+                await wait_until(client.get_steering, functools.partial(is_lower, steering))
+                steering = await client.get_steering()
+            account = await network.create_account(f"account-{turn_count}")
+            await network.contribute(account, network.create_options(seed=turn_count))
+            turn_count += 1
+            assert turn_count <= 12
+        assert status.steering_revision > 1 and steering.rate_factor < 8

@@ -75,11 +75,13 @@ def measure_steering(
             generator=generator,
         )
         if new_metric and (size_bytes := len(encode_metric(new_metric))) > max_metric_bytes:
-            _logger.warning(
-                "Version %d keeps the previous metric, because the new one has %d bytes, and the "
-                "limit is %d. Lower the recipe's metric.rank.",
-                *(version, size_bytes, max_metric_bytes),
+            message = (
+                f"a new metric has {size_bytes} bytes, and replicas accept {max_metric_bytes}; "
+                "lower the recipe's metric.rank"
             )
+            if raises_errors:
+                raise CalibrationError(message)
+            _logger.warning("Version %d keeps the previous metric: %s", version, message)
             new_metric = None
         factor = previous.clip_rate_factor(to_micros(rate_factor))
         result = replace(steering, rate_factor_micros=factor)
