@@ -1,4 +1,5 @@
 import tracemalloc
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
@@ -116,3 +117,20 @@ def test_damaged_record_is_not_treated_as_empty(tmp_path):
     directory.used_examples_path.write_bytes(directory.used_examples_path.read_bytes()[:-1])
     with pytest.raises(StateError, match=r"used-examples\.msgpack"):
         UsedExamples(directory)
+
+
+@pytest.mark.parametrize(("percents", "expected_ids"), [([100], []), ([40], [1]), ([40, 60], [])])
+async def test_whole_inverse_releases_the_examples(tmp_path, percents, expected_ids):
+    async def get_version_page(version):
+        return SimpleNamespace(revert=SimpleNamespace(percent=percents[version - 4]))
+
+    examples, client = UsedExamples(StateDirectory(tmp_path)), MockClient("axy")
+    client.get_version_page = get_version_page
+    examples.add_submission(1, "a", pack_id(1))
+    await examples.update_from_lineage(client)
+    for version in range(4, 5 + len(percents)):  # The last one is another turn.
+        inverted_version = 1 if version - 4 < len(percents) else None
+        record = Version(version, version - 1, str(version), inverted_version=inverted_version)
+        client._versions.append(record)
+        await examples.update_from_lineage(client)
+    assert list(examples.ids) == expected_ids

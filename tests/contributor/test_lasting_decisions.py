@@ -4,15 +4,19 @@ import asyncio
 import base64
 import json
 import shutil
+import subprocess
+from unittest.mock import MagicMock
 
 import click
 import pytest
 from PIL import Image
 
+from mirelay.cli.sessions import Session
 from mirelay.contributor.decision_contents import read_photo_id
 from mirelay.contributor.review.session import Decision, DecisionError, Query
 from mirelay.contributor.selections import get_record_key
 from mirelay.contributor.submission import SelfCheckError
+from mirelay.tasks.photos.decoding import create_thumbnail
 from tests.contributor.selection_workspace import pack_ids, try_upload
 from tests.contributor.selection_workspace import workspace as workspace
 from tests.contributor.test_review import create_specification, list_keys, start_session
@@ -240,3 +244,38 @@ async def test_exclusion_ends_the_retries_of_an_upload(workspace, root):
     worker, ids = await workspace.start_turn(), pack_ids(root / "cat/Kids/3.jpg")
     with pytest.raises(SelfCheckError):
         await asyncio.wait_for(worker.send_if_allowed(ids, retry_for_ever), 60)
+
+
+def is_cached(tmp_path, thumbnail):
+    """Another process reads, because closing the index here would release this one's locks."""
+    command = ["find", tmp_path / "cache", "-type", "f", "-exec", "cat", "{}", "+"]
+    return thumbnail[-64:] in subprocess.run(command, capture_output=True, check=True).stdout
+
+
+async def test_waiting_contributor_keeps_no_excluded_thumbnail(workspace, root, tmp_path):
+    thumbnail = create_thumbnail(root / "cat/Kids/3.jpg", 32)
+    await (worker := workspace.create_worker()).load_trainer()
+    await workspace.exclude_album(b"cat/Kids")
+    await workspace.open_review()
+    assert is_cached(tmp_path, thumbnail)  # In the worker's snapshot.
+    worker.schedule_thumbnail_erasure()
+    await worker.run_computation(lambda: None)
+    assert not is_cached(tmp_path, thumbnail)
+
+
+def test_next_command_erases_the_thumbnails_of_trashed_data(workspace, root, tmp_path):
+    thumbnail = create_thumbnail(root / "cat/Kids/3.jpg", 32)
+    workspace.list_labels()
+    root.rename(tmp_path / ".Trash")
+    assert is_cached(tmp_path, thumbnail)
+    Session(MagicMock(), root, None, MagicMock())
+    assert not is_cached(tmp_path, thumbnail)
+
+
+def test_sidecar_applies_to_another_part_of_a_split_export(workspace):
+    write_photos(workspace.root / "cat/Takeout 1/Photos from 2019", [1, 2])
+    write_photos(workspace.root / "cat/Takeout 1/Photos from 2020", [3])
+    (other_part := workspace.root / "cat/Takeout 2/Photos from 2019").mkdir(parents=True)
+    for name in ("1.jpg", "3.jpg"):
+        (other_part / f"{name}.json").write_text(json.dumps({"title": name, "trashed": True}))
+    assert {path.rpartition("/")[2] for path in workspace.list_labels()} == {"2.jpg", "3.jpg"}

@@ -16,13 +16,16 @@ PRIVATE_PATHS = [
         *("Telegram Desktop", "Signal", "SCANS", "My Documents", "Taxes_2024", "MedicalRecords"),
         *("Bank 2023", "Bildschirmfotos", "Captures d\u2019écran", "Скриншоты", "微信图片"),
         *("스크린샷", "パスポート写真", unicodedata.normalize("NFD", "Führerschein"), "IDs"),
+        *("Private stuff", "My private pics", "personal_files", "mydocuments"),
     )
 ] + [
     *("Screen Shot 2020-01-01.png", "IMG-20240101-WA0001.jpg", "signal-2024-01-01-120000.jpg"),
     *("trip/maria_passport2.jpg", "scan0001.jpg", "drivers-license.jpg", "passwords.txt"),
+    *("mypassport.jpg", "mariapassport.jpg", "myreceipt1.jpg"),
 ]
 ORDINARY_PATHS = [
     *("Scandinavia/1.jpg", "Taxi/1.jpg", "Bank Holiday/1.jpg", "Signal Hill/1.jpg"),
+    *("Private beach/1.jpg", "Mystery/1.jpg"),
     *("DCIM/Camera/IMG_1.jpg", "essays/tax-policy.md", "document1.txt", "id_7.jpg", "chat.jsonl"),
 ]
 

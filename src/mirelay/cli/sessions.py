@@ -51,6 +51,7 @@ from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import TaskSpecification
 from mirelay.protocol.records import TurnState
 from mirelay.tasks.compute.heap import use_single_arena
+from mirelay.tasks.photos.cache import remove_obsolete_caches
 from mirelay.tasks.task import TaskError
 
 _CONFIRMATION_TIMEOUT_S = 1.5
@@ -71,6 +72,7 @@ class Session:
 
     def __init__(self, device: Device, data: Path, task: str | None, limits: Limits) -> None:
         use_single_arena()  # Verification and indexing start threads before the worker exists.
+        remove_obsolete_caches()
         self._device = device
         self._account_id = device.directory.load_key().public_key
         self._data = data

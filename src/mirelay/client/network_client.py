@@ -52,7 +52,7 @@ from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.lenient_json import LenientDecoder
 from mirelay.protocol.network import Parameters, RecipeRecord
 from mirelay.protocol.overview import Overview
-from mirelay.protocol.pages import AccountPage, NetworkPage
+from mirelay.protocol.pages import AccountPage, NetworkPage, VersionPage
 from mirelay.protocol.receipts import Statement
 from mirelay.protocol.records import Receipt, Turn, Version
 from mirelay.protocol.rules_versions import MAX_RULES_VERSION
@@ -125,6 +125,9 @@ class NetworkClient(BaseClient):
 
     async def get_account_page(self, account_id: str) -> AccountPage:
         return await self._read_json(f"/v1/pages/accounts/{account_id}", AccountPage)
+
+    async def get_version_page(self, version: int) -> VersionPage:
+        return await self._read_json(f"/v1/pages/versions/{version}", VersionPage)
 
     async def get_overview(self, preferred_replica_id: int | None = None) -> Overview:
         decode = create_json_decoder(Overview)

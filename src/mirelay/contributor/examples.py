@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import mmap
 import sys
+from collections import Counter
 from typing import Literal
 
 import msgspec
@@ -95,7 +96,7 @@ class UsedExamples:
     async def update_from_lineage(self, client: NetworkClient) -> None:
         """Release the ids of each submission that was not accepted, or that was undone.
 
-        It reads only the versions since the last call, unless the newest of that call was undone.
+        It reads only the versions since the last call, unless these undo an earlier one.
         """
         content = self._map_content()
         submissions, checked_key = content.submissions, content.checked_key
@@ -104,13 +105,21 @@ class UsedExamples:
         first_version = min(item.version_key[0] for item in submissions) - 1
         start = first_version if checked_key is None else checked_key[0]
         lineage = await _fetch_lineage(client, start)
-        if checked_key not in lineage and start > first_version:
+        own_versions = {item.version_key[0] for item in submissions}
+        has_inverse = any(item.inverted_version in own_versions for item in lineage.values())
+        if (checked_key not in lineage or has_inverse) and start > first_version:
             start = first_version
             lineage = await _fetch_lineage(client, start)
+        subtracted_percents = Counter[int | None]()
+        for record in lineage.values():
+            if record.inverted_version in own_versions:
+                revert = (await client.get_version_page(record.version)).revert
+                subtracted_percents[record.inverted_version] += revert.percent if revert else 0
+        used_keys = {key for key in lineage if subtracted_percents[key[0]] < 100}
         updated = [
             item
             if item.version_key[0] < start
-            else replace(item, is_used=item.version_key in lineage)
+            else replace(item, is_used=item.version_key in used_keys)
             for item in submissions
         ]
         await asyncio.to_thread(
@@ -149,16 +158,16 @@ class UsedExamples:
         self.revision += 1
 
 
-async def _fetch_lineage(client: NetworkClient, start: int) -> set[_VersionKey]:
+async def _fetch_lineage(client: NetworkClient, start: int) -> dict[_VersionKey, Version]:
     """Return the versions of the head's lineage whose numbers are at least `start`."""
     versions: dict[int, Version] = {}
     while page := await client.get_versions(start + len(versions)):
         versions.update((item.version, item) for item in page)
-    keys = set()
+    lineage = {}
     with contextlib.suppress(KeyError):  # The lineage continues below `start`.
         for item in iterate_lineage(versions.__getitem__, start + len(versions) - 1):
-            keys.add((item.version, item.weights_hash))
-    return keys
+            lineage[item.version, item.weights_hash] = item
+    return lineage
 
 
 class ExampleOrder:

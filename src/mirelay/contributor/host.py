@@ -30,7 +30,7 @@ from mirelay.contributor.tickets import agree_to_deposit, can_cover_deposit, joi
 from mirelay.contributor.turn_machine import StopMode
 from mirelay.contributor.work import WorkOptions
 from mirelay.contributor.worker import Worker
-from mirelay.protocol.api import Presence, PresenceReply, compute_late_reply_ms
+from mirelay.protocol.api import Presence, PresenceReply, QueueState, compute_late_reply_ms
 from mirelay.protocol.commands import SubmitTurn, WithdrawalCause, WithdrawTurn
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.records import Turn
@@ -266,6 +266,8 @@ class Contributor(Worker):
             and read_decision_stamps(self.device.directory) != self._review_stamps
         ):
             self.core.is_cache_filled = False  # `FillCache` then erases an excluded example.
+        if self.core.reply is not None and self.core.reply.state is QueueState.WAITING:
+            self.schedule_thumbnail_erasure()
         must_find_turn = self.expects_pending_turn and self.core.reply is None
         while True:
             try:

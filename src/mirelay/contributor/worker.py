@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import functools
 import logging
+import sqlite3
 import time
 from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
@@ -37,6 +38,7 @@ from mirelay.tasks.compute.heap import use_single_arena
 from mirelay.tasks.custom.pinning import find_trusted_task_file
 from mirelay.tasks.data.example_ids import list_example_ids, resolve_aliases
 from mirelay.tasks.data.selection import DataSelection
+from mirelay.tasks.photos.cache import remove_obsolete_caches
 from mirelay.tasks.task import TaskError
 
 if TYPE_CHECKING:
@@ -193,9 +195,26 @@ class Worker:
                 await self.clear_cache()  # The next preparation or turn loads the dataset again.
                 return False
             indices = trainer.indices[: step_count * trainer.recipe.batch_size]
-            return not self._is_reload_unfinished and await self.run_computation(
-                lambda: self._cache_filler.cache_next_batch(weights, trainer.dataset, indices)
-            )
+            try:
+                return not self._is_reload_unfinished and await self.run_computation(
+                    lambda: self._cache_filler.cache_next_batch(weights, trainer.dataset, indices)
+                )
+            except TaskError:
+                if trainer.data_stamps <= await self.run_computation(trainer.read_data_stamps):
+                    raise
+                return False  # A file is gone, so the turn loads the dataset again.
+
+    def schedule_thumbnail_erasure(self) -> None:
+        """Between turns, stop keeping the thumbnails of excluded and deleted photos."""
+
+        def erase_thumbnails() -> None:
+            with contextlib.suppress(OSError, sqlite3.Error):  # The next call tries again.
+                if self.has_trainer and hasattr(self.trainer.dataset, "release_removed_photos"):
+                    self.trainer.dataset.release_removed_photos()
+                remove_obsolete_caches()
+
+        if not self._dataset_lock.locked():
+            self._executor.submit(erase_thumbnails)
 
     async def clear_cache(self) -> None:
         if (await self.client.get_genesis()).frozen_blobs:

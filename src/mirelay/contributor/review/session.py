@@ -157,8 +157,9 @@ class ReviewSession:
             for file in self._stat_files([item.path, *item.copy_paths]):
                 photo_id = read_photo_id(self._root / os.fsdecode(file.path))
                 labels[file.path] = create_label(name, file.stamp, photo_id)
-            if item.path not in labels:
-                raise DecisionError(f"{_decode_path(item.path)} no longer exists.")
+            label = labels.get(item.path)
+            if label is None or label.stamp.split()[0] != item.stamp.split()[0]:  # The sizes.
+                raise DecisionError(f"{_decode_path(item.path)} has changed, or no longer exists.")
         exclusions = [self._create_exclusion(items.pop(key)) for key in decision.excluded_keys]
         if album := decision.excluded_album:
             keys = [key for key, item in items.items() if _is_in_album(item, album)]

@@ -21,7 +21,7 @@ _NAME_TERMS = (
     # Scans and identity documents.
     "Scan|Scans|Scanned|CamScanner|Office Lens, Gescannt*, Numérisation*, Escaneo*, Escaneado*,"
     "Digitalizado*, Scansion*, Скан|Сканы, *スキャン*, *扫描*|*掃描*, *스캔*,"
-    "Passport*, Reisepass*, Passeport*, Pasaport*, Passaport*, Paspoort*, Paszport*, *паспорт*,"
+    "*Passport*, Reisepass*, Passeport*, Pasaport*, Passaport*, Paspoort*, Paszport*, *паспорт*,"
     "*パスポート*, *护照*|*護照*, *여권*, جواز *سفر, ID card*|Identity card*|National ID,"
     "Driver* licen*|Driver's licen*|Driving licen*, Birth certificate*, Residence permit*,"
     "Social security card*, *ausweis*, Führerschein*, Carte* d'identité, Carta d'identità,"
@@ -46,7 +46,11 @@ _WHOLE_DIRECTORY_TERMS = (
     "Здоровье, Bank, Banque, Banco, Banca, Банк, 银行|銀行, Bills, Statements, Legal,"
     "Documents|Important documents|Personal documents, Dokumente, Unterlagen, Documentos,"
     "Documenti, Documenten, Dokumenty, Документы, 文档|证件, 書類, 문서,"
-    "Private|Private photos, Personal, Privat, Privé, Privado, Privato, Личное, Diary, Tagebuch"
+    "Private|Private photo*|Private pic*|Private image*|Private video*|Private album*|"
+    "Private stuff|Private things|Private file*|Private folder*|Private doc*|Private data|"
+    "Private note*|Private Fotos|Private Bilder, Personal|Personal stuff|Personal things|"
+    "Personal file*|Personal docs|Personal data|Personal info*,"
+    "Privat|Privates, Privé, Privado, Privato, Личное, Diary, Tagebuch"
 )
 _WORD_SEPARATOR = re.compile(r"(?:[^\w*|]|[\d_])+|(?<=[a-z])(?=[A-Z])")
 _ACCENT = re.compile("[\u0300-\u036f]")
@@ -67,10 +71,10 @@ def _translate_terms(terms: str, template: str) -> list[str]:
 @functools.cache
 def _compile_terms(is_directory: bool) -> tuple[re.Pattern[str], list[re.Pattern[str]]]:
     """Return an expression for all terms, which rejects most names faster, and one for each."""
-    patterns = _translate_terms(_NAME_TERMS, "{}")
+    patterns = _translate_terms(_NAME_TERMS, "(?:my)?(?:{})")
     if is_directory:
         patterns += _translate_terms(_DIRECTORY_TERMS, "{}")
-        patterns += _translate_terms(_WHOLE_DIRECTORY_TERMS, "^(?:my )?(?:{})$")
+        patterns += _translate_terms(_WHOLE_DIRECTORY_TERMS, "^(?:my ?)?(?:{})$")
     union, *expressions = (
         re.compile(rf"\b(?:{item})\b") for item in ("|".join(patterns), *patterns)
     )

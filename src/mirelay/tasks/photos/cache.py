@@ -70,7 +70,19 @@ def is_damage_error(error: Exception) -> bool:
 def get_cache_path(directory: Path, image_size: int, class_names: Sequence[str]) -> Path:
     key = repr((CACHE_FORMAT_VERSION, os.fsencode(directory.resolve()), image_size, *class_names))
     name = blake3(key.encode()).hexdigest(16)
-    return platformdirs.user_cache_path("mirelay") / "photos" / f"{name}.sqlite3"
+    return _get_cache_directory() / f"{name}.sqlite3"
+
+
+def _get_cache_directory() -> Path:
+    return platformdirs.user_cache_path("mirelay") / "photos"
+
+
+def remove_obsolete_caches() -> None:
+    """Erase the thumbnails of each directory that is gone, whether or not another is indexed."""
+    for path in _get_cache_directory().glob("*.sqlite3"):
+        if _is_obsolete(path):
+            with contextlib.suppress(PermissionError):  # On Windows, another process has it open.
+                remove_cache(path)
 
 
 def remove_cache(path: Path) -> None:
@@ -128,9 +140,7 @@ class ThumbnailCache:
         path.touch(0o600)  # SQLite gives its auxiliary files the same mode.
         source_path = path.with_name(path.name + _SOURCE_SUFFIX)
         write_file_atomically(source_path, _describe_source(directory), mode=0o600)
-        for other_path in path.parent.glob("*.sqlite3"):
-            if other_path != path and _is_obsolete(other_path):
-                remove_cache(other_path)
+        remove_obsolete_caches()
         # Since Python 3.12, threads can share a cached statement (CPython issue 118172).
         self._connection = sqlite3.connect(
             path, timeout=_BUSY_TIMEOUT_S, check_same_thread=False, cached_statements=0
@@ -223,7 +233,17 @@ class ThumbnailCache:
                 "DELETE FROM thumbnails WHERE photo_hash NOT IN "
                 "(SELECT photo_hash FROM files WHERE photo_hash NOT NULL)"
             )
-        # The old pages exist until a checkpoint. It must not wait for another dataset's snapshot.
+        self._overwrite_old_pages()
+
+    def restart_snapshot(self) -> None:
+        """Let go of the thumbnails that were removed since `begin_snapshot`, and erase them."""
+        self._connection.commit()
+        self._overwrite_old_pages()
+        self.begin_snapshot()
+        self.get_size_bytes()
+
+    def _overwrite_old_pages(self) -> None:
+        """They exist until a checkpoint. It must not wait for another dataset's snapshot."""
         self._connection.executescript(
             "PRAGMA busy_timeout = 0; PRAGMA wal_checkpoint(TRUNCATE);"
             f"PRAGMA busy_timeout = {1000 * _BUSY_TIMEOUT_S};"

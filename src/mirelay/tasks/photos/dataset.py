@@ -48,6 +48,11 @@ class PhotoDataset:
     def __len__(self) -> int:
         return len(self.labels)
 
+    def release_removed_photos(self) -> None:
+        """Afterwards, reading a photo that was deleted since the load raises `TaskError`."""
+        if self._index is not None:
+            self._index.cache.restart_snapshot()
+
     def read_images(self, indices: Indices) -> Pixels:
         """Return an array of shape (examples, size, size, 3)."""
         return np.stack([self._read_pixels(index) for index in indices.tolist()])

@@ -1,6 +1,5 @@
 """Lists the files of a data directory, without opening any example."""
 
-import functools
 import os
 import stat
 from collections.abc import Collection, Mapping, Sequence
@@ -93,6 +92,8 @@ def scan_directory(
             scanner.scan.skipped_paths.append(SkippedPath(entry.name, SkipReason.UNKNOWN_CLASS))
         else:
             scanner.scan_tree(entry, label)
+    if is_contributed:
+        scanner.apply_sidecars_across_parts()
     return scanner.scan
 
 
@@ -115,7 +116,7 @@ class _Scanner:
         self._visited_paths = None
         if only_paths is not None:
             self._visited_paths = {item for path in only_paths for item in iterate_ancestors(path)}
-        self._load_sidecars = functools.cache(SidecarExclusions)
+        self._sidecars: dict[Path, SidecarExclusions] = {}  # By directory.
 
     def scan_tree(self, top_level_entry: os.DirEntry[bytes], label: int | None) -> None:
         stack = [(top_level_entry, top_level_entry.name)]
@@ -140,6 +141,24 @@ class _Scanner:
                 reason = SkipReason.UNREADABLE
             if reason:
                 self.scan.skipped_paths.append(SkippedPath(path, reason))
+
+    def apply_sidecars_across_parts(self) -> None:
+        """A split export can have a photo and its sidecar in two directories of the same name."""
+        sidecars_by_name: dict[bytes, list[SidecarExclusions]] = {}
+        for directory, sidecars in self._sidecars.items():
+            if sidecars.has_marks:
+                sidecars_by_name.setdefault(os.fsencode(directory.name), []).append(sidecars)
+        files, self.scan = self.scan.files, self.scan._replace(files=[])
+        for file in files:
+            name = file.path.rpartition(b"/")[0].rpartition(b"/")[2]
+            reasons = (
+                item.find_exclusion(Path(os.fsdecode(file.path)))
+                for item in sidecars_by_name.get(name, ())
+            )
+            if reason := next(filter(None, reasons), None):
+                self.scan.skipped_paths.append(SkippedPath(file.path, reason))
+            else:
+                self.scan.files.append(file)
 
     def _add_file(self, path: bytes, stamp: str, label: int | None) -> SkipReason | None:
         if self._selection:
@@ -192,7 +211,9 @@ class _Scanner:
             return reason
         if self._visited_paths is not None:
             return None
-        return self._load_sidecars(path.parent).find_exclusion(path, self._uses_earlier_rules)
+        if path.parent not in self._sidecars:
+            self._sidecars[path.parent] = SidecarExclusions(path.parent)
+        return self._sidecars[path.parent].find_exclusion(path, self._uses_earlier_rules)
 
     def _find_directory_reason(self, directory: Path) -> SkipReason | None:
         return find_exclusion(directory) or self._find_hidden_mark(directory)

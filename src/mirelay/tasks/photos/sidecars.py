@@ -38,6 +38,10 @@ class SidecarExclusions:
                     stem, photo_number = _split_number(PurePath(photo_name).stem + number)
                     self._reasons[stem[:_MAX_STEM_LENGTH], photo_number] = reason
 
+    @property
+    def has_marks(self) -> bool:
+        return bool(self._reasons)
+
     def find_exclusion(self, path: Path, uses_earlier_rules: bool = False) -> SkipReason | None:
         stem, number = _split_number(path.stem)
         unedited = _EDIT_SUFFIX.sub("", stem), number
