@@ -9,6 +9,7 @@ from collections import deque
 from collections.abc import Callable, Coroutine, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
+from mirelay.client.public_errors import create_storage_error
 from mirelay.consensus.errors import HistoryConflictError, LogCorruptionError, RollbackError
 from mirelay.consensus.messages import Message
 from mirelay.consensus.transport import PeerTransport
@@ -24,7 +25,6 @@ from mirelay.replica.disk.state_snapshots import StateSnapshots
 from mirelay.replica.handover import Handover
 from mirelay.replica.lag_monitor import LagMonitor
 from mirelay.replica.leadership import LeadershipMonitor
-from mirelay.replica.public_errors import create_storage_error
 
 _TICK_INTERVAL_S = 0.02
 _STOP_TIMEOUT_S = 3.0

@@ -31,13 +31,13 @@ class ValidatorHealth:
         self._problems: dict[object, str] = {}
 
     @contextmanager
-    def track_problem(self) -> Iterator[Callable[[str], None]]:
-        """Yield a function that sets a problem, which lasts until the end of the block."""
+    def track_problem(self) -> Iterator[Callable[..., None]]:
+        """Yield a function that sets a problem, which is public and lasts until the block ends."""
         key = object()
 
-        def set_problem(message: str) -> None:
+        def set_problem(message: str, cause: Exception | None = None) -> None:
             if self._problems.get(key) != message:
-                _logger.error("Taking no jobs: %s", message)
+                _logger.error("Taking no jobs: %s", f"{message} ({cause})" if cause else message)
             self._problems[key] = message
 
         try:

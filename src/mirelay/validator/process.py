@@ -18,6 +18,7 @@ from mirelay.client.errors import (
 )
 from mirelay.client.frozen_blobs import fetch_frozen_blobs
 from mirelay.client.network_client import NetworkClient
+from mirelay.client.public_errors import describe_public_error
 from mirelay.client.task_files import fetch_task
 from mirelay.protocol.api import Job, JobKind
 from mirelay.protocol.commands import ValidatorRequest
@@ -206,7 +207,10 @@ class _Validator:
                     await self._gate_worker.load_secret(secret_data_hash)
                     return await worker.load_secret(secret_data_hash)
                 except (ConfigError, TaskError) as error:
-                    await client.report_problem(str(error))
+                    await client.report_problem(  # It is public, unlike the error's text.
+                        f"Its secret_data is absent, invalid or different, but the ledger commits "
+                        f"to {secret_data_hash}. Its log has the cause and the path."
+                    )
                     # Without a rotation, no dataset is on its way: the configuration is wrong.
                     # A restore can have lost a rotation, which the operator then repeats.
                     genesis_hash = (await client.get_genesis()).task.secret_data_hash
@@ -369,7 +373,7 @@ class _Validator:
                 except _FATAL_ERRORS:
                     raise
                 except Exception as error:  # noqa: BLE001
-                    set_problem(f"The self-test fails with {type(error).__name__}: {error}")
+                    set_problem(f"The self-test fails: {describe_public_error(error)}", error)
 
     async def _run_self_test(self, worker: Worker) -> None:
         await self._wait_for_secret(worker)  # A rotation or a revert may be the remedy.

@@ -11,6 +11,7 @@ from typing import NoReturn
 import aiohttp
 
 from mirelay.client.mirrors import MirrorError, MirrorMissError
+from mirelay.client.public_errors import describe_public_error
 from mirelay.ledger.lineage import is_base_checkpoint
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.records import Version
@@ -21,7 +22,6 @@ from mirelay.replica.blobs.rebuilder import (
     is_kept_checkpoint,
 )
 from mirelay.replica.core import ReplicaCore
-from mirelay.replica.public_errors import describe_public_error
 from mirelay.storage.blobs import BlobUnavailableError
 
 _CHECK_INTERVAL_S = 1.0

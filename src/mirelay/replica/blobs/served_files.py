@@ -9,6 +9,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from pathlib import Path
 from weakref import WeakValueDictionary
 
+from mirelay.client.public_errors import create_storage_error
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.api import SNAPSHOT_INTERVAL
 from mirelay.protocol.errors import ErrorCode, RequestError
@@ -17,7 +18,6 @@ from mirelay.protocol.records import Version
 from mirelay.replica.blobs.rebuilder import REBUILD_ERRORS, ArchiveRequiredError, VersionRebuilder
 from mirelay.replica.blobs.repair import BlobRepair
 from mirelay.replica.blobs.whole_model import list_model_parts
-from mirelay.replica.public_errors import create_storage_error
 from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.replica.serving.channel import FileRange
 from mirelay.replica.serving.quotas import Quotas

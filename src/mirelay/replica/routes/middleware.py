@@ -5,12 +5,12 @@ from contextlib import AbstractContextManager, nullcontext
 from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
+from mirelay.client.public_errors import create_storage_error
 from mirelay.protocol.api import INDEX_HEADER, MIN_INDEX_HEADER, PRIORITY_HEADER
 from mirelay.protocol.checkpoints import CHECKPOINT_HEADER, HASH_HEADER, parse_checkpoint_header
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.replica.checkpoints import refuse_lost_checkpoint, require_checkpoint, require_index
 from mirelay.replica.disk.snapshot_database import UnusableSnapshotError
-from mirelay.replica.public_errors import create_storage_error
 from mirelay.replica.routes.priority_tokens import find_token_account
 from mirelay.replica.runtime import ReplicaRuntime, get_monotonic_ms
 from mirelay.replica.serving.downloads import Download, create_json_download
