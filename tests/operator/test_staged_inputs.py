@@ -59,6 +59,7 @@ def test_network_holds_the_packs_the_checkpoint_and_the_pinned_file(
 
     published = {}
     monkeypatch.setattr(creation, "_fit_checked_model", skip_fitting)
+    monkeypatch.setattr(creation, "_check_model", lambda *_: None)  # The stub has no limits.
     monkeypatch.setattr(checks, "check_datasets", lambda *_: None)  # They are too small.
     monkeypatch.setattr(
         "mirelay.operator.genesis.directories.initialize_data_directory", record_genesis

@@ -14,10 +14,10 @@ from mirelay.simulation.data.subsets import (
     DATA_PATH_VARIABLE,
     SubsetLoader,
     SubsetWriter,
-    create_subset,
 )
 from mirelay.simulation.observers.scoring import ScoringSet
 from mirelay.tasks import task as protocols
+from mirelay.tasks.data.subsets import create_subset
 from mirelay.tasks.models.model_state import write_weights
 from mirelay.tasks.registry import find_task_source, load_task
 from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS

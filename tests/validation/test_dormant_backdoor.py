@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 import torch
 
-from mirelay.simulation.data.subsets import create_subset
 from mirelay.simulation.strategies import backdoor
 from mirelay.simulation.strategies.training import train_weights
+from mirelay.tasks.data.subsets import create_subset
 from mirelay.validation.evidence import MIN_CONVERTED_SHARE, measure_attack, select_ancestors
 from mirelay.validation.reference_turns import iterate_reference_versions
 from tests.tasks.example_tasks import create_dataset

@@ -171,6 +171,7 @@ async def test_turn_keeps_the_recipe_and_the_limits_of_its_assignment(tmp_path, 
         await change_recipe(
             operator, values, "", secret_data=tmp_path / "secret.json", step_count=12
         )
+        gate_inputs.clear()  # Of the command's own trial turns.
         options = network.create_options(before_step=training)
         async with run_in_background(network.contribute(state, options, turn_count=2)) as task:
             await training.is_started.wait()

@@ -29,7 +29,11 @@ from mirelay.tasks.training.recipe import (
     encode_recipe,
 )
 from mirelay.validation.public_limits import decode_limits, encode_limits
-from mirelay.validation.turn_settings import load_turn_settings
+from mirelay.validation.turn_settings import (
+    decode_current_limits,
+    load_turn_settings,
+    scale_learning_rate,
+)
 
 # `adapt_limits` follows the first two, and the third does not affect training.
 _ADAPTED_KEYS = ("learning_rate", "decay_version_count", "export_version_count")
@@ -68,10 +72,9 @@ async def change_recipe(
         else:
             steering = None
     if secret_data is not None:
-        recipe, limits_json = await _measure_recipe(
+        recipe, limits_json, steering = await _measure_recipe(
             operator, previous, values, secret_data, step_count
         )
-        steering = Steering(version=previous.status.version, metric=previous.steering.metric)
         return await _record_revision(
             operator, previous, recipe, limits_json, explanation, steering
         )
@@ -98,10 +101,15 @@ async def _measure_recipe(
     values: Mapping[str, object],
     secret_path: Path,
     step_count: int | None,
-) -> tuple[RecipeSettings, str]:
-    """Return the completed recipe and its encoded limits."""
+) -> tuple[RecipeSettings, str, Steering]:
+    """Return the completed recipe, its encoded limits and its steering record.
+
+    The steered factor continues, unless `values` has a rate or another optimizer.
+    """
     # Imported here, because they load torch.
+    from mirelay.operator.genesis.model import InitialModel
     from mirelay.operator.secret_data.secret_check import load_secret_file
+    from mirelay.operator.trial_turns import check_trial_turns
     from mirelay.tasks.metric.blob import decode_metric
     from mirelay.tasks.metric.metric import create_euclidean_metric
     from mirelay.tasks.training.recipe_fitting import fit_recipe
@@ -118,7 +126,10 @@ async def _measure_recipe(
                 status.version
             )
             path = await MetricFiles(client, directory / "metrics").fetch_metric(previous.steering)
-            metric = decode_metric(path.read_bytes(), runner.manifest) if path else None
+            blob = path.read_bytes() if path else None
+    metric = decode_metric(blob, runner.manifest) if blob else None
+    is_steered = "learning_rate" in fields and "learning_rate" not in values
+    rate_factor = previous.steering.rate_factor if is_steered else 1.0
 
     def measure_recipe() -> tuple[RecipeSettings, str]:
         generator = np.random.default_rng(previous.number)
@@ -137,11 +148,12 @@ async def _measure_recipe(
         recipe = limit_learning_rate(
             runner, recipe, head, status.version, dataset, is_specified="learning_rate" in values
         )
-        old = decode_limits(previous.steering.limits_json or previous.calibration_json)
+        steered_recipe = scale_learning_rate(recipe, rate_factor)
+        old = decode_current_limits(previous.calibration_json, previous.steering)
         batch_ratio = previous.recipe.batch_size / recipe.batch_size
         limits = measure_limits(
             runner,
-            recipe,
+            steered_recipe,
             metric or create_euclidean_metric(runner.manifest),
             head,
             status.version,
@@ -151,15 +163,21 @@ async def _measure_recipe(
             step_count=step_count or math.ceil(batch_ratio * old.step_count),
             max_step_count=None if step_count else math.ceil(batch_ratio * old.max_step_count),
         )
+        model = InitialModel(
+            head, steered_recipe, limits, status.secret_data_hash, metric_blob=blob
+        )
+        check_trial_turns(runner, model, status.parameters, dataset, status.version)
         return recipe, encode_limits(limits)
 
-    result = await run_cancellable_thread(measure_recipe)
+    recipe, limits_json = await run_cancellable_thread(measure_recipe)
     async with operator.connect() as client:
-        if (await client.get_steering(None)).metric != previous.steering.metric:
+        if (current := await client.get_steering(None)).metric != previous.steering.metric:
             raise ConfigError("The metric changed during the measurement. Repeat the command.")
         if (await client.get_status()).secret_data_hash != status.secret_data_hash:
             raise ConfigError("secret_data_hash changed meanwhile. Repeat the command.")
-    return result
+    steering = current if is_steered else Steering(metric=current.metric)
+    steering = msgspec.structs.replace(steering, version=status.version, limits_json=None)
+    return recipe, limits_json, steering
 
 
 def _resolve_task_rate(revision: _Revision, task: Task) -> _Revision:
@@ -169,7 +187,7 @@ def _resolve_task_rate(revision: _Revision, task: Task) -> _Revision:
     from mirelay.tasks.training.runner import ModelRunner
 
     rate = get_task_learning_rate(task, ModelRunner(task).manifest)
-    limits = decode_limits(revision.steering.limits_json or revision.calibration_json)
+    limits = decode_current_limits(revision.calibration_json, revision.steering)
     limits = msgspec.structs.replace(limits, learning_rate=rate)
     recipe = msgspec.structs.replace(revision.recipe, learning_rate=rate)
     return revision._replace(recipe=recipe, calibration_json=encode_limits(limits))
@@ -177,6 +195,9 @@ def _resolve_task_rate(revision: _Revision, task: Task) -> _Revision:
 
 def _check_learning_rate(previous: _Revision, recipe: RecipeSettings) -> None:
     measured_rate = decode_limits(previous.calibration_json).learning_rate
+    if recipe.is_preconditioned:  # Validators measure the limits again at each steered rate.
+        limits = decode_current_limits(previous.calibration_json, previous.steering)
+        measured_rate = (limits.learning_rate or 0) / previous.steering.rate_factor
     if not (recipe.learning_rate and measured_rate):
         return
     if not _MIN_RATE_RATIO <= (ratio := recipe.learning_rate / measured_rate) <= _MAX_RATE_RATIO:

@@ -95,7 +95,7 @@ class Dataset(Protocol):
     def load_batch(self, indices: Indices) -> Batch: ...
 
     def compute_fingerprint(self) -> str:
-        """Return a hexadecimal hash of the content, independent of the path."""
+        """Return 64 hexadecimal digits that hash the content, independent of the path."""
 
 
 @runtime_checkable

@@ -1,5 +1,7 @@
 """The checks of the operator's inputs, which all precede the training."""
 
+import re
+
 import numpy as np
 
 from mirelay.operator.configuration.specification import NetworkSpecification
@@ -7,6 +9,7 @@ from mirelay.operator.genesis.inputs import TrainingInputs
 from mirelay.operator.secret_data.secret_check import NonFiniteLossError, check_secret_losses
 from mirelay.operator.secret_data.used_examples import require_disjoint_datasets
 from mirelay.protocol.config_files import ConfigError
+from mirelay.protocol.types import HASH_PATTERN
 from mirelay.tasks.data.example_ids import count_shared_examples
 from mirelay.tasks.task import Dataset
 from mirelay.tasks.text.dataset import TextDataset
@@ -32,6 +35,15 @@ def check_datasets(training_data: Dataset, secret_data: Dataset) -> None:
     if not is_text and (count := count_shared_examples(training_data, secret_data)):
         raise ConfigError(f"secret_data and training_data share {count} examples")
     require_disjoint_datasets(training_data, secret_data)
+
+
+def check_fingerprint(secret_data: Dataset) -> None:
+    fingerprint = secret_data.compute_fingerprint()
+    if not (isinstance(fingerprint, str) and re.fullmatch(HASH_PATTERN, fingerprint)):
+        raise ConfigError(
+            f"compute_fingerprint returned {fingerprint!r}, expected 64 lowercase hexadecimal "
+            "digits, such as those of hashlib.sha256(content).hexdigest()"
+        )
 
 
 def run_trial_steps(

@@ -20,11 +20,13 @@ from mirelay.operator.genesis.directories import (
     write_directories,
 )
 from mirelay.operator.genesis.fitting import fit_initial_model
+from mirelay.operator.genesis.handoff_budget import derive_handoff_budget
 from mirelay.operator.genesis.inputs import (
     TrainingInputs,
     load_specified_task,
     load_training_inputs,
 )
+from mirelay.operator.genesis.metered_runner import TRAINING_COST
 from mirelay.operator.genesis.model import InitialModel
 from mirelay.operator.genesis.phases import PhaseRunner
 from mirelay.operator.genesis.process_check import check_new_process
@@ -39,6 +41,7 @@ from mirelay.operator.secret_data.secret_check import (
     stage_secret_file,
 )
 from mirelay.operator.secret_data.used_examples import TRAINING_RECORD_NAME, UsedExamples
+from mirelay.operator.trial_turns import check_trial_turns
 from mirelay.storage.directories import PRIVATE_DIRECTORY_MODE
 from mirelay.tasks.compute.backend_selection import select_training_backend
 from mirelay.tasks.custom.source_imports import compute_import_hashes
@@ -46,6 +49,7 @@ from mirelay.tasks.registry import find_task_source
 from mirelay.weights.manifest import Manifest
 
 _SECRET_EXAMPLES_PER_TURN = 7, 3  # From one offline chain (journal/init-phases.md).
+_VALIDATION_COST = 8000  # A typical value, for the progress.
 
 _logger = logging.getLogger(__name__)
 
@@ -66,6 +70,7 @@ def initialize_network(
         saved_directory.mkdir(PRIVATE_DIRECTORY_MODE, parents=True, exist_ok=True)
         phases.enable_saving(saved_directory, _hash_inputs(specification, inputs))
         model = _fit_checked_model(specification, inputs, phases)
+        _check_model(specification, inputs, model, phases)
         with phases.track_phase("Writing the network"):
             write_directories(specification, model, layout := NetworkLayout(staging_directory))
             used = UsedExamples(layout.operator_directory)
@@ -118,6 +123,7 @@ def _load_checked_inputs(
     with phases.track_phase("Checking a step in a new process"):
         trained = checks.run_trial_steps(specification, inputs)
         check_new_process(specification, inputs, trained)
+        checks.check_fingerprint(inputs.secret_data)
     if not is_packed:  # A dataset may read its file lazily.
         inputs = inputs._replace(secret_data=inputs.runner.task.load_dataset(path))
     return specification, inputs
@@ -148,6 +154,21 @@ def _fit_checked_model(
 ) -> InitialModel:
     _check_secret_data(specification, inputs, phases)
     return fit_initial_model(specification, inputs, phases)
+
+
+def _check_model(
+    specification: NetworkSpecification,
+    inputs: TrainingInputs,
+    model: InitialModel,
+    phases: PhaseRunner,
+) -> None:
+    budget = derive_handoff_budget(specification, model.weights.manifest, model.step_ms)
+    step_count = model.limits.max_step_count + model.limits.step_count
+    phases.run_phase(
+        "Checking honest turns",
+        TRAINING_COST * step_count * model.recipe.batch_size + _VALIDATION_COST,
+        lambda: check_trial_turns(inputs.runner, model, budget.parameters, inputs.secret_data),
+    )
 
 
 def _hash_inputs(specification: NetworkSpecification, inputs: TrainingInputs) -> bytes:

@@ -6,7 +6,7 @@ from contextlib import AbstractContextManager
 from pathlib import Path
 
 from blake3 import blake3
-from msgspec import UNSET
+from msgspec import UNSET, ValidationError
 
 from mirelay.ledger.machine import create_genesis_entry
 from mirelay.operator.configuration.layout import (
@@ -25,6 +25,8 @@ from mirelay.operator.genesis.handoff_budget import derive_handoff_budget
 from mirelay.operator.genesis.model import InitialModel
 from mirelay.operator.genesis.staging import find_cache_directory
 from mirelay.operator.genesis.weights import write_genesis_weights
+from mirelay.protocol.config_files import ConfigError
+from mirelay.protocol.entries import decode_body
 from mirelay.protocol.network import Genesis, Member, Role, TaskSpecification
 from mirelay.protocol.node_config import Peer
 from mirelay.protocol.signing import SigningKey
@@ -120,7 +122,10 @@ def write_directories(
             weights=_compute_blob_reference(weights_path),
             frozen_blobs=tuple(frozen_paths) or UNSET,
         )
-        network_id = create_genesis_entry(genesis).hash
+        try:
+            network_id = decode_body(create_genesis_entry(genesis).body).hash
+        except ValidationError as error:
+            raise ConfigError(f"Replicas could not read the genesis entry: {error}") from error
         _write_nodes(specification, layout, network_id, operator_key, member_keys, turn_bytes)
         save_minimum_turn_ms(layout.operator_directory, model.minimum_turn_ms)
         for index in range(len(specification.replicas)):

@@ -19,7 +19,7 @@ from mirelay.tasks.training.recipe import RecipeSettings
 from mirelay.tasks.training.recipe_training import train_recipe_turn
 from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.delta_history import DeltaHistory
-from mirelay.validation.findings import EXCESS_REASON_CODES, Finding
+from mirelay.validation.findings import EXCESS_REASON_CODES, Finding, ReasonCode
 from mirelay.validation.public_checks import Delta, check_public_limits, measure_delta, shrink_child
 from mirelay.validation.public_limits import GateLimits, adapt_limits, decode_limits
 from mirelay.validation.recent_copies import COPY_VERSION_COUNT
@@ -34,7 +34,7 @@ from mirelay.validation.secret_gradient import (
 from mirelay.validation.steering import measure_steering
 from mirelay.validation.turn_settings import scale_learning_rate
 from mirelay.weights.model_weights import FloatArray, Weights, average_weights
-from mirelay.weights.segment import encode_turn
+from mirelay.weights.segment import SegmentError, encode_turn
 
 _MAX_SHRINK_COUNT = 4
 
@@ -66,9 +66,11 @@ class OfflineChain:
         *,
         seed: int,
         kept_version_count: int = 1,
+        version: int = 0,
     ) -> None:
+        """`version` is the number of `model.weights`."""
         self.runner, self.model, self.parameters = runner, model, parameters
-        self.versions, self.head_version = [model.weights], 0
+        self.versions, self.head_version = [model.weights], version
         self._kept_count = max(kept_version_count, parameters.pipeline_depth, ANCHOR_VERSION_COUNT)
         self._secret_data, self._generator = secret_data, np.random.default_rng(seed)
         self._probe_generator, checker_generator = self._generator.spawn(2)
@@ -80,7 +82,8 @@ class OfflineChain:
         self._refusal_count = 0  # Of the head's children.
         blob, manifest = model.metric_blob, model.weights.manifest
         metric = decode_metric(blob, manifest) if blob else create_euclidean_metric(manifest)
-        self._terms = deque([_Terms(Steering(), metric, model.limits)])  # The first is in force.
+        steering = Steering(version=version)
+        self._terms = deque([_Terms(steering, metric, model.limits)])  # The first is in force.
         self._refresh_gradient()
 
     @property
@@ -118,7 +121,10 @@ class OfflineChain:
 
     def submit_child(self, trained: Weights, is_probe: bool = False) -> TurnResult:
         """A probe is judged and priced, but has no effect on the chain."""
-        child, delta, finding = self._encode_child(trained)
+        try:
+            child, delta, finding = self._encode_child(trained)
+        except SegmentError:
+            return TurnResult("withdrawn", ReasonCode.NON_FINITE)
         parent, limits, start_s = self.versions[-1], self.limits, time.process_time()
         result = TurnResult("accepted", norm_ratio=delta.norm / limits.reference_norm)
         if finding:
@@ -126,7 +132,7 @@ class OfflineChain:
         shared = {id(item): item for item in (self.runner, self._secret_data)}
         checker = copy.deepcopy(self._checker, shared) if is_probe else self._checker
         if finding := checker.check_child(
-            limits, self._gradient, parent, child, delta, self._refusal_count, self._samples
+            limits, self.gradient, parent, child, delta, self._refusal_count, self._samples
         ):
             self._refusal_count += not is_probe
             result = result._replace(outcome="refused", reason=finding.reason_code)
@@ -154,7 +160,7 @@ class OfflineChain:
             recipe=self.recipe,
             limits=self.limits,
             metric=self.metric,
-            gradient=self._gradient,
+            gradient=self.gradient,
             parent_version=self.head_version,
             parent=self.versions[-1],
             child=child,
@@ -191,7 +197,7 @@ class OfflineChain:
     def _refresh_gradient(self) -> None:
         anchor = average_weights(self.versions[-count_anchor_versions(self.head_version) :])
         self._gradient_version = self.head_version
-        self._gradient = compute_secret_gradient(
+        self.gradient = compute_secret_gradient(
             self.runner, anchor, self._secret_data, self._generator, self.head_version
         )
 

@@ -13,12 +13,12 @@ import torch
 
 from mirelay.protocol.config_files import ConfigError
 from mirelay.simulation.baselines.training import BaselineTrainer, count_turn_examples
-from mirelay.simulation.data.subsets import Subset, create_subset
 from mirelay.simulation.history import PooledInterval, ReferenceTurn
 from mirelay.simulation.observers.scoring import ScoringSet
 from mirelay.simulation.performance.hardware import draw_cpu_speed
 from mirelay.simulation.scenario import Scenario
 from mirelay.tasks.compute.backend_selection import select_training_backend
+from mirelay.tasks.data.subsets import Subset, create_subset
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.task import Dataset, Indices, Task
 from mirelay.tasks.training.recipe_training import start_recipe_session

@@ -10,10 +10,9 @@ from typing import Any, cast
 
 from mirelay.protocol.types import encode_canonical_json
 from mirelay.simulation.data.subsets import (
-    Subset,
-    create_subset,
     get_subset_loader,
 )
+from mirelay.tasks.data.subsets import Subset, create_subset
 from mirelay.tasks.task import (
     Dataset,
     Indices,
