@@ -6,7 +6,7 @@ import random
 import pytest
 
 from mirelay.ledger.lineage import iterate_lineage
-from mirelay.ledger.overview import LineageIndex, create_ledger_overview, create_network_status
+from mirelay.ledger.overview import create_ledger_overview, create_network_status
 from mirelay.protocol import commands
 from mirelay.protocol.evaluations import create_evaluation, is_evaluated_version
 from mirelay.protocol.records import Evaluation
@@ -16,7 +16,7 @@ from tests.support.findings import HARM
 
 @pytest.mark.parametrize("seed", range(3))
 def test_losses_follow_the_lineage_through_reverts_and_overturned_turns(seed):
-    generator, driver, index = random.Random(seed), LedgerDriver.create_funded(), LineageIndex()
+    generator, driver = random.Random(seed), LedgerDriver.create_funded()
     state, lineage = driver.state, []
     for _ in range(40):
         action = generator.choice(["accept"] * 4 + ["revert", "overturn"]) if lineage else "accept"
@@ -33,8 +33,7 @@ def test_losses_follow_the_lineage_through_reverts_and_overturned_turns(seed):
             if state.pending_undos:
                 driver.report_undo(finding=HARM)
         lineage = list(iterate_lineage(state.versions.__getitem__, state.head.version))[-2::-1]
-        overview = create_ledger_overview(state, index)
-        assert overview == create_ledger_overview(state, LineageIndex())
+        overview = create_ledger_overview(state)
         losses = [(point.version, point.loss_micros) for point in overview.evaluations]
         evaluated = [record for record in lineage if record.version in (4, 8, 16, 32)]
         assert losses == [(record.version, record.turn_id) for record in evaluated]

@@ -1,6 +1,6 @@
 """Every viewer reads the overview each second, so a long challenge window must not enlarge it."""
 
-from mirelay.ledger.overview import LineageIndex, create_ledger_overview
+from mirelay.ledger.overview import create_ledger_overview
 from mirelay.protocol import commands
 from tests.ledger.driver import OPERATOR, LedgerDriver
 
@@ -11,7 +11,7 @@ def test_overview_has_the_pending_and_only_the_newest_accepted_turns():
     for _ in range(100):
         driver.report_audit(driver.complete_turn(driver.add_account()))
     driver.start_turn()
-    overview = create_ledger_overview(driver.state, LineageIndex())
+    overview = create_ledger_overview(driver.state)
     assert [turn.turn_id for turn in overview.status.open_turns] == list(range(93, 102))
     assert overview.omitted_turn_count == 92
 
@@ -21,5 +21,5 @@ def test_overview_has_only_the_newest_deferred_turns():
     key = driver.add_account(balance=100_000)
     for _ in range(30):
         driver.withdraw_turn(key)
-    overview = create_ledger_overview(driver.state, LineageIndex())
+    overview = create_ledger_overview(driver.state)
     assert [turn.turn_id for turn in overview.status.open_turns] == list(range(23, 31))

@@ -2,7 +2,7 @@
 
 import pytest
 
-from mirelay.ledger.overview import LineageIndex, create_ledger_overview, create_network_status
+from mirelay.ledger.overview import create_ledger_overview, create_network_status
 from mirelay.protocol.commands import VoidTurn
 from mirelay.protocol.reasons import Reason
 from tests.ledger.driver import LedgerDriver
@@ -35,5 +35,5 @@ def test_overview_keeps_the_turns_of_the_newest_versions():
         driver.submit_turn(keys[turn_id], turn_id)
         driver.report_gate(turn_id)
         driver.report_audit(turn_id)
-    open_turns = create_ledger_overview(driver.state, LineageIndex()).status.open_turns
+    open_turns = create_ledger_overview(driver.state).status.open_turns
     assert {turn.version for turn in open_turns} == set(range(3, 11))

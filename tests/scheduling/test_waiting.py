@@ -3,7 +3,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from mirelay.ledger.overview import LineageIndex, create_ledger_overview
+from mirelay.ledger.overview import create_ledger_overview
 from mirelay.protocol.api import DRAW_SIZE, SchedulerStatus, ValidatorStatus
 from mirelay.protocol.records import Turn
 from mirelay.protocol.stalls import list_stalls
@@ -38,7 +38,7 @@ def test_range_covers_about_eight_of_ten_waits(position, ticket_count):
 def compute_wait(
     accepted_count=4, idle_ms=0, is_validator_online=True, jitter_ms=0, **status_fields
 ):
-    ledger = create_ledger_overview(Harness().state, LineageIndex())
+    ledger = create_ledger_overview(Harness().state)
     turns = tuple(
         Turn(
             index,

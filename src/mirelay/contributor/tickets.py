@@ -17,12 +17,13 @@ async def agree_to_deposit(client: NetworkClient, key: SigningKey, max_deposit: 
 
 
 async def join_queue(client: NetworkClient, key: SigningKey, max_deposit: int) -> bool:
-    """Return False while the credits for a deposit are locked in an earlier turn."""
+    """Return False while the credits for a deposit are locked."""
     status = await client.get_status(allows_overtaking=True)
     account = await client.get_account(key.public_key)
-    has_open_turn = any(turn.account_id == account.account_id for turn in status.open_turns)
-    if has_open_turn and account.total_balance < status.parameters.deposit:
-        return False
+    if account.total_balance < status.parameters.deposit:
+        statement = await client.get_statement(key.public_key)
+        if statement.locked and statement.balance < status.parameters.deposit:
+            return False
     await _request_ticket(client, key, max_deposit)
     return True
 

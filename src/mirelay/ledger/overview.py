@@ -1,8 +1,6 @@
 """Summaries of the ledger for readers, at a cost that does not grow with it."""
 
-import bisect
 import itertools
-from collections.abc import Sequence
 
 from msgspec.structs import replace
 
@@ -13,35 +11,19 @@ from mirelay.ledger.rules.steering import list_failed_turns
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.api import NetworkStatus
 from mirelay.protocol.overview import LedgerOverview
-from mirelay.protocol.records import Outcome, Turn, Version
+from mirelay.protocol.records import Outcome, Turn
 
 _RECENT_TURN_COUNT = 16
 _SEARCHED_TURN_COUNT = 200
 _REJECTED_TURN_COUNT = 4
 _ACCEPTED_TURN_COUNT = 8  # Of the open ones. A long challenge window can hold thousands.
 _DEFERRED_TURN_COUNT = 8
+_STATUS_TURN_COUNT = 128
 _MIN_GATE_TIMEOUT_COUNT = 3
 
 
-class LineageIndex:
-    """The head's lineage with random access. Each version record is read once."""
-
-    def __init__(self) -> None:
-        self.versions: list[int] = []  # Ascending.
-        self.record_count = 0
-
-    def add_records(self, records: Sequence[Version]) -> None:
-        """`records` are consecutive, and start at version `record_count`."""
-        for record in records:
-            del self.versions[bisect.bisect_left(self.versions, record.source_version) :]
-            self.versions.append(record.source_version)
-        self.record_count += len(records)
-
-    def __contains__(self, version: int) -> bool:
-        return self.versions[bisect.bisect_right(self.versions, version) - 1] == version
-
-
 def create_network_status(state: LedgerState) -> NetworkStatus:
+    open_turns = state.sample_open_turns(_STATUS_TURN_COUNT)
     return NetworkStatus(
         name=state.genesis.name,
         version=state.head.version,
@@ -61,7 +43,8 @@ def create_network_status(state: LedgerState) -> NetworkStatus:
         account_count=len(state.account_turn_ids),
         ticket_count=len(state.tickets),
         audit_backlog=len(state.unaudited_turns),
-        open_turns=tuple(state.open_turns),
+        open_turns=tuple(open_turns),
+        unlisted_turn_count=state.open_turn_count - len(open_turns),
         books=state.balances.compute_books(),
         cold_start_index=state.cold_start_index,
         pay=create_pay_outlook(state),
@@ -91,30 +74,34 @@ def list_newest_turns(state: LedgerState) -> list[Turn]:
     return [state.get_turn(turn_id) for turn_id in turn_ids]
 
 
-def create_ledger_overview(state: LedgerState, lineage: LineageIndex) -> LedgerOverview:
-    lineage.add_records(state.versions[lineage.record_count :])
-    turns = list_newest_turns(state)
+def create_ledger_overview(state: LedgerState) -> LedgerOverview:
+    turns, status = list_newest_turns(state), create_network_status(state)
     rejected_turns = (
         turn for turn in turns if turn.settlement and turn.settlement.outcome.is_forfeiture
     )
     undone_turn_ids = {
         turn.turn_id
-        for turn in (*turns[:_RECENT_TURN_COUNT], *state.open_turns)
+        for turn in (*turns[:_RECENT_TURN_COUNT], *status.open_turns)
         if turn.version is not None
-        and (turn.version not in lineage or state.list_inverses_of(turn.version))
+        and (not state.is_in_lineage(turn.version) or state.list_inverses_of(turn.version))
     }
-    status = create_network_status(state)
     accepted = sorted((turn.version, turn.turn_id) for turn in status.open_turns if turn.version)
     omitted_ids = {turn_id for _, turn_id in accepted[:-_ACCEPTED_TURN_COUNT]}
     deferred_ids = [turn.turn_id for turn in status.open_turns if turn.deferral is not None]
     excluded_ids = omitted_ids.union(deferred_ids[:-_DEFERRED_TURN_COUNT])
     open_turns = tuple(turn for turn in status.open_turns if turn.turn_id not in excluded_ids)
+    unaccepted_count = len(state.pending_turns + state.refused_turns) + state.deferred_turn_count
+    accepted_count = state.open_turn_count - unaccepted_count
     return LedgerOverview(
-        status=replace(status, open_turns=open_turns),
+        status=replace(
+            status,
+            open_turns=open_turns,
+            unlisted_turn_count=state.open_turn_count - len(open_turns),
+        ),
         recent_turns=tuple(turns[:_RECENT_TURN_COUNT]),
         rejected_turns=tuple(itertools.islice(rejected_turns, _REJECTED_TURN_COUNT)),
         evaluations=tuple(state.evaluations),
         undone_turn_ids=tuple(sorted(undone_turn_ids)),
-        omitted_turn_count=len(omitted_ids),
+        omitted_turn_count=max(accepted_count - _ACCEPTED_TURN_COUNT, 0),
         refused_turns=tuple(turn for turn in turns if turn.refusal)[:_REJECTED_TURN_COUNT],
     )

@@ -1,6 +1,7 @@
 """The ledger's state. Events are the only thing that changes it."""
 
 import bisect
+import itertools
 from collections.abc import Iterator
 from typing import Self, assert_never
 
@@ -8,7 +9,7 @@ from msgspec import Struct, field
 from msgspec.structs import asdict, replace
 
 from mirelay.ledger.books import Balances, LedgerInvariantError
-from mirelay.ledger.lineage import is_optional_checkpoint, iterate_lineage
+from mirelay.ledger.lineage import is_optional_checkpoint
 from mirelay.ledger.tables import AppendOnlyList, Table
 from mirelay.ledger.transitions import get_next_state
 from mirelay.protocol import events
@@ -82,6 +83,8 @@ class LedgerState(Struct, kw_only=True):
     _pending_turn_ids: list[int] = field(default_factory=list)
     _unscored_turn_ids: list[int] = field(default_factory=list)  # Open, and without an audit.
     _release_times: list[tuple[int, int]] = field(default_factory=list)  # Sorted (time, turn id).
+    _deferred_turn_ids: list[int] = field(default_factory=list)  # Of the open turns.
+    locked_deposits: Table[str, int] = field(default_factory=Table)  # By account.
     _last_submitted_id: int | None = None
     versions: AppendOnlyList[Version] = field(default_factory=AppendOnlyList)
     reverts: AppendOnlyList[Revert] = field(default_factory=AppendOnlyList)
@@ -150,7 +153,42 @@ class LedgerState(Struct, kw_only=True):
 
     @property
     def open_turns(self) -> list[Turn]:
+        """A long window holds too many for a replica to read while it serves."""
         return [self.turns[turn_id] for turn_id in self._open_turn_ids]
+
+    @property
+    def open_turn_count(self) -> int:
+        return len(self._open_turn_ids)
+
+    @property
+    def deferred_turn_count(self) -> int:
+        return len(self._deferred_turn_ids)
+
+    @property
+    def unaccepted_turns(self) -> list[Turn]:
+        """The open ones, oldest first."""
+        turn_ids = sorted({*self._unscored_turn_ids, *self._deferred_turn_ids})
+        turns = map(self.turns.__getitem__, turn_ids)
+        return [turn for turn in turns if turn.state is not TurnState.ACCEPTED]
+
+    def list_earliest_open_turns(self) -> list[Turn]:
+        """One of them has the lowest parent: no turn has a parent below the head of its start."""
+        turns = map(self.turns.__getitem__, self._open_turn_ids)
+        if (oldest := next(turns, None)) is None:
+            return []
+        end_ms = oldest.submission.time_ms if oldest.submission else -1
+        return [oldest, *itertools.takewhile(lambda turn: turn.assigned_ms <= end_ms, turns)]
+
+    def sample_open_turns(self, count: int) -> list[Turn]:
+        """Return the earliest and the unscored ones, and the newest `count` of all and of the
+        deferred ones. The result is oldest first."""
+        turn_ids = {
+            *(turn.turn_id for turn in self.list_earliest_open_turns()),
+            *self._unscored_turn_ids,
+            *self._open_turn_ids[-count:],
+            *self._deferred_turn_ids[-count:],
+        }
+        return [self.turns[turn_id] for turn_id in sorted(turn_ids)]
 
     @property
     def pending_turns(self) -> list[Turn]:
@@ -250,8 +288,10 @@ class LedgerState(Struct, kw_only=True):
 
     def is_in_lineage(self, version: int) -> bool:
         """Return whether the head's weights still contain `version`."""
-        lineage = iterate_lineage(self.versions.__getitem__, self.head.version)
-        return next(item.version for item in lineage if item.version <= version) == version
+        if version > self.head.version or self.versions[version].restored_version is not None:
+            return False
+        restored_versions = (item.restored_version for item in self.iterate_reverts_after(version))
+        return all(item is None or item >= version for item in restored_versions)
 
     @property
     def next_undo(self) -> Undo | None:
@@ -465,6 +505,11 @@ class LedgerState(Struct, kw_only=True):
         self._pending_turn_ids.append(event.turn_id)
         self._unscored_turn_ids.append(event.turn_id)
         self.account_turn_ids[event.account_id] += (event.turn_id,)
+        self._add_locked_deposit(event.account_id, event.deposit)
+
+    def _add_locked_deposit(self, account_id: str, amount: int) -> None:
+        if total := self.locked_deposits.pop(account_id, 0) + amount:
+            self.locked_deposits[account_id] = total
 
     def _submit_turn(self, event: events.TurnSubmitted) -> None:
         previous_id, self._last_submitted_id = self._last_submitted_id, event.turn_id
@@ -476,6 +521,7 @@ class LedgerState(Struct, kw_only=True):
     def _defer_turn(self, event: events.TurnDeferred) -> None:
         self._advance_turn(event.turn_id, event, deferral=event.deferral)
         self._discard_unscored_turn(event.turn_id)
+        self._deferred_turn_ids.append(event.turn_id)
         self._deferral_ends_ms[self.turns[event.turn_id].account_id] = event.deferral.end_ms
         bisect.insort(self._release_times, (event.deferral.release_ms, event.turn_id))
 
@@ -540,6 +586,9 @@ class LedgerState(Struct, kw_only=True):
         )
         self._advance_turn(event.turn_id, event, settlement=settlement)
         turn = self.turns[event.turn_id]
+        self._add_locked_deposit(turn.account_id, -turn.deposit)
+        if turn.deferral is not None:
+            self._deferred_turn_ids.remove(turn.turn_id)
         release_ms = turn.release_ms
         if release_ms is not None:
             self._release_times.remove((release_ms, turn.turn_id))

@@ -15,9 +15,7 @@ def create_statement(state: LedgerState, account_id: str) -> Statement:
     def get_inflow(category: str) -> int:
         return balances.get_net_inflow(account_id, category)
 
-    locked_deposits = sum(
-        turn.deposit for turn in state.open_turns if turn.account_id == account_id
-    )
+    locked_deposits = state.locked_deposits.get(account_id, 0)
     locked_bonds = sum(
         item.bond for item in state.open_challenges.values() if item.account_id == account_id
     )

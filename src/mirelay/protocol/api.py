@@ -88,7 +88,7 @@ class NetworkStatus(Message, frozen=True):
     account_count: int
     ticket_count: int
     audit_backlog: int
-    open_turns: tuple[Turn, ...]
+    open_turns: tuple[Turn, ...]  # At least the earliest, the unaudited and the newest ones.
     books: Books
     secret_data_hash: str
     challenge_bond: int  # Of the next challenge of a turn that has the current `parameters`.
@@ -107,6 +107,7 @@ class NetworkStatus(Message, frozen=True):
     has_gate_timeouts: bool = False  # The latest submissions got no verdict in `gate_timeout_ms`.
     pay: PayOutlook | None = None
     pending_undo: Undo | None = None  # Submissions wait for it.
+    unlisted_turn_count: int = 0  # The open turns that `open_turns` lacks.
 
 
 class RecoveryState(StrEnum):

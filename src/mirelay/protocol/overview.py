@@ -11,7 +11,7 @@ class LedgerOverview(Message, frozen=True):
     recent_turns: tuple[Turn, ...]  # Newest first.
     rejected_turns: tuple[Turn, ...]  # Recent rejected and overturned turns, newest first.
     evaluations: tuple[Evaluation, ...]  # Of the lineage, oldest first.
-    undone_turn_ids: tuple[int, ...]  # Recent and open turns that were reverted or inverted.
+    undone_turn_ids: tuple[int, ...]  # Of the recent turns and those of `/v1/status`.
     omitted_turn_count: int = 0  # The accepted turns that `status.open_turns` lacks.
     refused_turns: tuple[Turn, ...] = ()  # Newest first.
 

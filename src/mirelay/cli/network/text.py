@@ -113,7 +113,8 @@ def format_health(health: NetworkHealth, findings: Sequence[Finding]) -> Iterato
     online = f" ({scheduler.online_ticket_count} online)" if scheduler else ""
     yield (
         f"{status.account_count} accounts, {status.ticket_count} tickets{online}, "
-        f"{len(status.open_turns)} open turns, audit backlog {status.audit_backlog}"
+        f"{len(status.open_turns) + status.unlisted_turn_count} open turns, "
+        f"audit backlog {status.audit_backlog}"
     )
     for turn in status.open_turns:
         yield f"  turn {turn.turn_id}: {turn.state}, account {turn.account_id}"

@@ -114,9 +114,8 @@ def close_network(state: LedgerState, request: commands.CloseNetwork) -> list[Ev
     """Accepted turns still wait for their window and audit, which every reward requires."""
     require_open_network(state)
     result: list[Event] = []
-    for turn in state.open_turns:
-        if turn.state is not TurnState.ACCEPTED:
-            result += _void_turn(state, turn, Reason("operator_closed"))
+    for turn in state.unaccepted_turns:
+        result += _void_turn(state, turn, Reason("operator_closed"))
     # Last, because it cancels the tickets that the voided turns issue.
     return [*result, events.NetworkClosed(request.explanation)]
 

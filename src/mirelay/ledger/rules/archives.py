@@ -23,7 +23,7 @@ def archive_versions(state: LedgerState, request: commands.ArchiveVersions) -> l
             f"{archive.url} would have the only copy. second_url must name another store.",
         )
     min_count = state.archived_count
-    max_count = get_archive_limit(state.head.version, state.open_turns)
+    max_count = get_archive_limit(state.head.version, state.list_earliest_open_turns())
     version_count = archive.version_count
     if version_count % CHECKPOINT_INTERVAL or not min_count <= version_count <= max_count:
         raise RequestError(

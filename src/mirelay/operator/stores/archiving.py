@@ -112,10 +112,13 @@ async def _find_first_needed_version(
     """Return the oldest version that validators read for the open turns and the next one."""
     versions = iterate_versions(client, archived_count, status.version + 1)
     records = {record.version: record async for record in versions}
+    parents = {status.version, *(turn.parent_version for turn in status.open_turns)}
+    if status.unlisted_turn_count:
+        parents = set(range(min(parents), status.version + 1))
     try:
         return min(
             record.version
-            for parent in {status.version, *(turn.parent_version for turn in status.open_turns)}
+            for parent in parents
             for record in itertools.islice(
                 lineage.iterate_lineage(records.__getitem__, parent), MIN_KEPT_ANCESTOR_COUNT + 1
             )

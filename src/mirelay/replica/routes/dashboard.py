@@ -11,7 +11,7 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
-from mirelay.ledger.overview import LineageIndex, create_ledger_overview
+from mirelay.ledger.overview import create_ledger_overview
 from mirelay.protocol.api import ReplicaStatus, SchedulerStatus
 from mirelay.protocol.overview import LedgerOverview, Overview
 from mirelay.protocol.stalls import list_stalls
@@ -21,7 +21,6 @@ from mirelay.replica.serving.http import create_json_response
 from mirelay.scheduling.waiting import estimate_wait
 
 _STATUS_POLL_INTERVAL_S = 0.5
-_LINEAGE_BATCH_SIZE = 512
 _PEER_TIMEOUT = aiohttp.ClientTimeout(total=1.0)
 _CONTENT_TYPES = {
     ".html": "text/html",
@@ -52,7 +51,6 @@ class DashboardApi:
         self._status_poll_time = -math.inf
         self._replicas: tuple[ReplicaStatus | None, ...] = ()
         self._scheduler: SchedulerStatus | None = None
-        self._lineage = LineageIndex()
         self._ledger_index = 0
         self._ledger: LedgerOverview | None = None
 
@@ -82,7 +80,6 @@ class DashboardApi:
     async def fetch_overview(self) -> Overview:
         """Answer during recovery too. All viewers share one status poll of the other replicas."""
         async with self._status_poll_lock:
-            await self._index_lineage()
             if time.monotonic() - self._status_poll_time > _STATUS_POLL_INTERVAL_S:
                 await self._poll_replica_statuses()
         core = self._core
@@ -104,19 +101,10 @@ class DashboardApi:
             tuple(stalls[1:]),
         )
 
-    async def _index_lineage(self) -> None:
-        """The first viewer causes a read of all version records, which must not delay consensus."""
-        while self._core.is_serving:
-            versions, start = self._core.get_ledger().state.versions, self._lineage.record_count
-            if len(versions) - start <= _LINEAGE_BATCH_SIZE:
-                return
-            self._lineage.add_records(versions[start : start + _LINEAGE_BATCH_SIZE])
-            await asyncio.sleep(0)
-
     def _describe_ledger(self) -> LedgerOverview | None:
         state = self._core.get_ledger().state
         if state.index != self._ledger_index:
-            self._ledger = create_ledger_overview(state, self._lineage)
+            self._ledger = create_ledger_overview(state)
             self._ledger_index = state.index
         return self._ledger
 

@@ -91,7 +91,7 @@ def _list_ledger_gauges(state: LedgerState) -> _Gauges:
     yield "is_paused", "1 while assignment is paused.", state.pause_reason is not None
     yield "is_closed", "1 once the network is closed.", state.closure is not None
     yield "tickets", "Queue tickets, online or not.", len(state.tickets)
-    yield "open_turns", "Turns that are not settled.", len(state.open_turns)
+    yield "open_turns", "Turns that are not settled.", state.open_turn_count
     yield "open_challenges", "Challenges without a verdict.", len(state.open_challenges)
     required_count = outlook.required_example_count if (outlook := create_pay_outlook(state)) else 0
     yield "required_secret_examples", "For even pay, or 0 while they suffice.", required_count
