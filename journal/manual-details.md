@@ -189,7 +189,7 @@ A larger delta needs a steeper slope. The child is evaluated on 64 examples, or 
 The parent's first sample is evaluated before the submission arrives. A restarted validator gates before it has a gradient.
 
 From the second refusal on one parent, each refusal widens the limits. After 11, only the first two tests remain, so that no test can stop honest training.
-A refusal that honest turns also get is **inconclusive**. `contribute` stops after twelve of them in a row, and after three others.
+A refusal that honest turns also get is **inconclusive**. `contribute` stops after twelve unsuccessful turns in a row, and after three forfeits.
 
 ### Limits of validation
 
@@ -275,13 +275,13 @@ A rise of 4.5 suffices if the target leads by 3. Converting half of the examples
 - A turn that was assigned before rules version 3 also needs a plain rise of 9, or 5 for the first release.
 
 An earlier turn can plant a dormant backdoor, which honest training activates. So sufficient evidence overturns nothing in two cases.
-An account's first such challenge of a turn ends unconfirmed, and further ones are dismissed.
+Such a challenge ends unconfirmed.
 
 - The turn's delta, added to an older version, causes less than 20% of the rise. It tries the versions 1, 2, 4 and so on before the parent, back through
   three quarters of the lineage or 256 versions.
 - Its own training of the parent on secret examples causes over 35% of the rise. It trains as far as the turn did, once with all classes and once with the mix
   that the turn's output layer shows. That takes at least the steps of one turn for each, during which its audits wait, and a contributor's memory.
-  So it first dismisses evidence that fails on the confirmation's examples, and all accounts share one returned bond for a turn.
+  So it first dismisses evidence that fails on the confirmation's examples, and under rules 5 all accounts share one returned bond for a turn.
 
 **A backdoor whose target leads by less than 3 mostly cannot be challenged.**
 

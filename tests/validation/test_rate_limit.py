@@ -40,3 +40,31 @@ def test_harmful_rate_of_the_operator_is_refused_with_one_that_passes():
         limit_rate(chain.runner, recipe, chain.head, is_specified=True)
     recipe = replace(recipe, learning_rate=rate)
     assert limit_rate(chain.runner, recipe, chain.head, is_specified=True) == recipe
+
+
+def list_accepted_losses(learning_rate):
+    """Return the loss of each version, after an unchecked change to `learning_rate`."""
+    chain, refusal_count = get_chain("classifier").copy_chain(), 0
+    chain.recipe = replace(chain.recipe, learning_rate=learning_rate)
+    chain.refresh_gate()
+    start_index = len(chain.versions) - 1
+    for seed in range(24):
+        child = chain.train_child(500 + seed)
+        if chain.check_child(child, refusal_count, chain.create_checker(seed)):
+            refusal_count += 1
+        else:
+            chain.append_version(child)
+            refusal_count = 0
+    versions = chain.versions[start_index:]
+    return [chain.runner.compute_mean_loss(item, chain.secret_data) for item in versions]
+
+
+def test_gate_refuses_the_turns_of_a_diverging_rate():
+    losses = list_accepted_losses(0.2)
+    assert max(losses) < 2 * losses[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F1491: bounded rises add up")
+def test_turns_at_a_high_fixed_rate_do_not_raise_the_loss_by_half():
+    losses = list_accepted_losses(0.02)
+    assert max(losses) < 1.5 * losses[0]

@@ -1,4 +1,4 @@
-"""Bounds a fixed learning rate. The gate cannot, because its limits follow that rate."""
+"""Bounds a fixed learning rate. The gate bounds only single turns, and would refuse most."""
 
 import numpy as np
 from msgspec.structs import replace
