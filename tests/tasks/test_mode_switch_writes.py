@@ -7,6 +7,7 @@ from torch import nn
 
 from mirelay.tasks.task import TaskError
 from mirelay.tasks.training.runner import ModelRunner
+from mirelay.validation.secret_gradient import compute_mean_gradient
 from tests.tasks.test_plain_pytorch import (
     ARRAY_WRITES,
     INDICES,
@@ -41,6 +42,9 @@ def test_write_to_a_trainable_parameter_acts_on_a_copy(method_name, write_weight
     with torch.no_grad():
         expected = task.compute_losses(create_plain_model(task, weights).eval(), {"inputs": INPUTS})
     losses = runner.compute_losses(weights, SequenceDataset(), INDICES)
+    assert compute_mean_gradient(
+        runner, weights, SequenceDataset(), INDICES, task.compute_losses
+    ).any()
     assert weights.compute_hash() == expected_hash
     np.testing.assert_allclose(losses, expected, rtol=1e-5)
 

@@ -90,6 +90,12 @@ class Weights:
         map_in_threads(copy_block, range(0, count, _COPY_BLOCK_SIZE), count)
         return result
 
+    def flush_subnormals(self) -> None:
+        """Adding 0 to a subnormal depends on the flush-to-zero mode. No segment creates one."""
+        for span in self.manifest.parameter_slices.values():
+            values = self.parameters[span]
+            values[np.abs(values) < np.finfo(np.float32).smallest_normal] = 0
+
     def allocate_child(self) -> Self:
         """Like `copy`, but the parameters are uninitialized, and the caller writes all of them."""
         buffers = {name: np.array(buffer) for name, buffer in self.buffers.items()}

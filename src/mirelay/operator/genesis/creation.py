@@ -153,7 +153,9 @@ def _fit_checked_model(
     specification: NetworkSpecification, inputs: TrainingInputs, phases: PhaseRunner
 ) -> InitialModel:
     _check_secret_data(specification, inputs, phases)
-    return fit_initial_model(specification, inputs, phases)
+    model = fit_initial_model(specification, inputs, phases)
+    model.weights.flush_subnormals()  # A checkpoint can have some, and weight decay creates more.
+    return model
 
 
 def _check_model(

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import AbstractContextManager, nullcontext
+from contextlib import nullcontext
 from typing import TypeVar
 
 import numpy as np
@@ -71,10 +71,7 @@ class ModelRunner:
     def create_initial_weights(self, seed: int) -> Weights:
         with GlobalRandomState(seed).activate():
             weights = read_weights(self.task.create_model(), self.manifest)
-        # Adding 0 to a subnormal depends on the CPU's flush-to-zero mode. No segment creates one.
-        for span in self.manifest.parameter_slices.values():
-            values = weights.parameters[span]
-            values[np.abs(values) < np.finfo(np.float32).smallest_normal] = 0
+        weights.flush_subnormals()
         return weights
 
     def count_required_examples(self, step_count: int) -> int:
@@ -138,22 +135,19 @@ class ModelRunner:
         if self._copies_weights:
             weights = weights.copy()
         with self._models.acquire_model(backend) as model, bind_weights(model, weights):
-            with self._create_guard(model, allows_trainable_writes=self._copies_weights):
+            guard = (
+                nullcontext()
+                if self._allows_writes
+                else ParameterWriteGuard(model, allows_trainable_writes=self._copies_weights)
+            )
+            with guard:
                 model.train()  # A model such as LeViT then clears its cache of other weights.
                 model.eval()
-            guard = self._create_guard(model, allows_trainable_writes=False)
             for batch in batches:
                 with torch.no_grad(), guard, backend.use_kernels(), backend.use_precision():
                     result = function(model, move_tensors(batch, backend.device))
                 results.append(move_tensors(result, "cpu"))
         return results
-
-    def _create_guard(
-        self, model: torch.nn.Module, *, allows_trainable_writes: bool
-    ) -> AbstractContextManager[object]:
-        if self._allows_writes:
-            return nullcontext()
-        return ParameterWriteGuard(model, allows_trainable_writes=allows_trainable_writes)
 
     def create_training_loss(self, dataset: Dataset, indices: Indices) -> LossFunction:
         if isinstance(self.task, TrainingLossTask):
