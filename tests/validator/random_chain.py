@@ -61,6 +61,9 @@ class RandomChain:
     async def get_versions(self, start, count):
         return self.state.versions[start : start + count]
 
+    async def get_turn(self, turn_id):
+        return self.state.turns[turn_id]
+
     async def get_weights(self, version, weights_hash):
         if version in self.lost_versions:
             if weights_hash:

@@ -50,7 +50,8 @@ async def test_undone_delta_is_paid_once(network):
         (honest,) = await network.contribute(other, network.create_options(seed=1))
         honest = await network.wait_for_turn(honest.turn_id)
     assert [turn.settlement.reward for turn in (scaled, summed, own)] == [0, 0, 0]
-    assert (scaled.version, own.settlement.forfeited) == (6, 0)
+    assert [turn.refusal.finding.code for turn in (scaled, summed)] == ["copied_delta"] * 2
+    assert (own.version, own.settlement.forfeited) == (6, 0)
     assert honest.settlement.reward > 0
 
 

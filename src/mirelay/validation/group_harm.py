@@ -30,7 +30,7 @@ class GroupMonitor:
         )
         self._weights = np.sqrt(self._sizes / len(indices)) * (self._sizes >= _MIN_GROUP_SIZE)
         self._generator = generator
-        self._submitted_harms, self._accepted_harms = np.zeros((2, len(self._sizes)))
+        self.sums = np.zeros((2, len(self._sizes)))
 
     @property
     def group_count(self) -> int:
@@ -54,20 +54,20 @@ class GroupMonitor:
         """Screen the `harms` at `indices`, and measure the suspected groups on more examples."""
         if self.group_count == 1:
             return None
+        submitted_harms, accepted_harms = self.sums
         limits = np.full(self.group_count, _MAX_HARM)
         priorities = self._average_groups(indices, harms) / unit
-        watched = self._submitted_harms.argmax()
-        if (excess := _compute_excess(self._submitted_harms, watched)) > 1:
+        watched = submitted_harms.argmax()
+        if (excess := _compute_excess(submitted_harms, watched)) > 1:
             # Refused turns are free, so they alone must not cause many honest refusals.
             excess = max(
                 min(excess**2, _MAX_REFUSED_EXCESS),
-                _compute_excess(self._accepted_harms, watched) ** 2,
+                _compute_excess(accepted_harms, watched) ** 2,
             )
             limits[watched], priorities[watched] = max(_MAX_HARM / excess, _MIN_HARM), np.inf
         suspects = np.argsort(-priorities)[:_SUSPECT_COUNT]
         suspects = suspects[priorities[suspects] > _SCREENING_SHARE * _MAX_HARM]
-        self._submitted_harms *= _DECAY
-        self._accepted_harms *= _DECAY
+        self.sums *= _DECAY
         if len(suspects) == 0:
             return None
         members = (np.flatnonzero(self._groups == group) for group in suspects)
@@ -76,10 +76,10 @@ class GroupMonitor:
         )
         group_harms = self._average_groups(sample, measure_harms(sample)) / unit
         additions = (group_harms - _FREE_HARM).clip(0, _MAX_HARM)
-        self._submitted_harms += additions
+        submitted_harms += additions
         if group_harms[group := (group_harms / limits).argmax()] > limits[group]:
             return int(self._labels[group])
-        self._accepted_harms += additions
+        accepted_harms += additions
         return None
 
     def _average_groups(self, indices: Indices, harms: Losses) -> Losses:

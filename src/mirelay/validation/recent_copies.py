@@ -12,6 +12,7 @@ _COORDINATE_COUNT = 1 << 15
 _MIN_LIMIT, _MAX_LIMIT = 0.6, 0.95  # An encoded replay exceeds both.
 _MEDIAN_FACTOR = 2.5
 _MIN_COSINE_COUNT = 4
+_MAX_NORM_RATIO = 4  # Of an earlier delta to the new one, if its cosine is to set the limit.
 
 
 class CopyDetector:
@@ -27,14 +28,18 @@ class CopyDetector:
         """`ancestors` are samples, and end with the parent's. `factor` raises the limit.
 
         Honest deltas of a small model resemble each other, so the limit follows their cosines.
+        Those of much larger deltas do not count: at a lower rate, turns follow the same gradient.
         """
         deltas = np.diff([*ancestors, self.sample_weights(child)], axis=0)
         products = (deltas @ deltas.T).astype(np.float64)
         cosines = [_compute_max_cosine(products[:end, :end]) for end in range(2, len(deltas) + 1)]
-        limit = _MAX_LIMIT
-        if len(cosines) > _MIN_COSINE_COUNT:
-            limit = max(_MEDIAN_FACTOR * float(np.median(cosines[:-1])), _MIN_LIMIT)
-        return bool(cosines) and cosines[-1] > min(factor * limit, _MAX_LIMIT)
+        if not cosines:
+            return False
+        is_comparable = products.diagonal()[1:-1] <= _MAX_NORM_RATIO**2 * products[-1, -1]
+        baseline, limit = np.array(cosines[:-1])[is_comparable], _MAX_LIMIT
+        if len(baseline) >= _MIN_COSINE_COUNT:
+            limit = max(_MEDIAN_FACTOR * float(np.median(baseline)), _MIN_LIMIT)
+        return cosines[-1] > min(factor * limit, _MAX_LIMIT)
 
 
 def _compute_max_cosine(products: Array) -> float:

@@ -21,7 +21,7 @@ class PairMonitor:
     """Suspects at most one pair, which bounds the honest refusals that cheaters can cause."""
 
     def __init__(self) -> None:
-        self._sums: Array = np.zeros((1, 1))
+        self.sums: Array = np.zeros((1, 1))
 
     def find_relabelled_class(
         self, limits: GateLimits, parent: Weights, delta: Delta, factor: float
@@ -38,8 +38,8 @@ class PairMonitor:
         np.fill_diagonal(shifts, 0)
         size = min(delta.norm / limits.reference_norm / _FULL_NORM_RATIO, 1)
         shifts *= size / (shifts.std() or 1)
-        sums = np.broadcast_to(self._sums, shifts.shape)
-        self._sums = _DECAY * sums + np.square((shifts - _FREE_SHIFT).clip(min=0))
+        sums = np.broadcast_to(self.sums, shifts.shape)
+        self.sums = _DECAY * sums + np.square((shifts - _FREE_SHIFT).clip(min=0))
         second, first = np.argpartition(sums, (-2, -1), axis=None)[-2:]
         is_suspected = sums.flat[first] > _MIN_LEAD_RATIO * sums.flat[second] + _MIN_LEAD
         if is_suspected and shifts.flat[first] > factor * _MAX_SHIFT:

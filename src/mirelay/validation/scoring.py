@@ -87,11 +87,13 @@ def measure_turn(
 ) -> Measurement:
     """`history` must have every version up to `parent_version`, and is not modified.
 
-    Long turns of a `recipe` without preconditioning soon outdate `gradient`, so they get their own.
+    Long turns of a `recipe` without preconditioning soon outdate `gradient`, so they get their own,
+    unless the examples that pay requires would cost more than half of a turn.
     """
     if recipe and not recipe.is_preconditioned:
-        count = min(limits.step_count * recipe.batch_size // 4, gradient.example_count)
-        if count >= _MIN_OWN_EXAMPLE_COUNT:
+        turn_size = limits.step_count * recipe.batch_size
+        count = min(max(turn_size // 4, gradient.min_example_count), gradient.example_count)
+        if min(count, turn_size // 4) >= _MIN_OWN_EXAMPLE_COUNT and count <= turn_size // 2:
             anchor = interpolate_weights(parent, gradient.anchor, _OWN_ANCHOR_SHARE)
             gradient = compute_secret_gradient(
                 runner, anchor, secret_data, generator, example_count=count

@@ -27,7 +27,7 @@ from mirelay.validation.secret_sample import (
     SecretSample,
     compute_z_score,
 )
-from mirelay.weights.model_weights import FloatArray, Weights
+from mirelay.weights.model_weights import Array, FloatArray, Weights
 
 _EXAMPLE_COUNTS = (64, 128, 256, 512)
 
@@ -89,6 +89,15 @@ class SecretChecker:
         self._groups = GroupMonitor(secret_data, generator)
         self._pairs = PairMonitor()
         self._prepared: _Comparison | None = None
+
+    @property
+    def harm_sums(self) -> tuple[Array, Array]:
+        """What the monitors of groups and of pairs remember of earlier submissions."""
+        return self._groups.sums, self._pairs.sums
+
+    @harm_sums.setter
+    def harm_sums(self, sums: tuple[Array, Array]) -> None:
+        self._groups.sums[:], self._pairs.sums = sums
 
     def create_sample(self, parent: Weights, indices: Indices) -> SecretSample:
         seed = int(self._generator.integers(1 << 62))

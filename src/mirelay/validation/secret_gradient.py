@@ -33,20 +33,24 @@ class SecretGradient(NamedTuple):
     """Of its examples, by descending loss."""
     anchor: Weights
     compute_losses: LossFunction
+    min_example_count: int = 0
+    """What a score needs, according to the ledger. The dataset can have fewer."""
 
     @property
     def example_count(self) -> int:
         return len(self.indices)
 
 
-def count_gradient_examples(secret_data: Dataset, version: int) -> int:
+def count_gradient_examples(secret_data: Dataset, version: int, min_count: int = 0) -> int:
     """A later turn has a smaller benefit, so measuring it needs more examples."""
-    return min(len(secret_data), max(_BASE_EXAMPLE_COUNT, _EXAMPLES_PER_VERSION * version))
+    return min(
+        len(secret_data), max(_BASE_EXAMPLE_COUNT, _EXAMPLES_PER_VERSION * version, min_count)
+    )
 
 
-def compute_gradient_interval(secret_data: Dataset, version: int) -> int:
+def compute_gradient_interval(secret_data: Dataset, version: int, min_count: int = 0) -> int:
     """Return the number of versions between two gradients, which bounds the cost per version."""
-    count = max(count_gradient_examples(secret_data, version), _BASE_EXAMPLE_COUNT)
+    count = max(count_gradient_examples(secret_data, version, min_count), _BASE_EXAMPLE_COUNT)
     return min(GRADIENT_INTERVAL * count // _BASE_EXAMPLE_COUNT, max((version + 1) // 2, 2))
 
 

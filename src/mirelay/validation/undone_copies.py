@@ -12,7 +12,7 @@ from mirelay.tasks.metric.metric import Metric
 from mirelay.validation.delta_history import FILTERED_POWER, WHITENED_POWER, DeltaHistory
 from mirelay.weights.model_weights import Array, FloatArray
 
-_MIN_LIMIT, _MAX_LIMIT = 0.4, 0.9  # Of a cosine. An encoded replay exceeds both.
+_MIN_LIMIT, _MAX_LIMIT = 0.5, 0.9  # Of a cosine. An encoded replay exceeds both.
 _MAX_WHITENED_COSINE = 0.95
 _MEDIAN_FACTOR = 2.5
 _BASELINE_VERSION_COUNT, _MIN_BASELINE_COUNT = 16, 4
@@ -20,6 +20,11 @@ _RIDGE = 0.001
 # Refusals on one parent. From the first count on, only a near replay is refused. The second count
 # ends the test, because all honest deltas of a convex task can be parallel.
 _STALLED_REFUSAL_COUNT, _MAX_REFUSAL_COUNT = 11, 64
+
+
+def list_baseline_versions(history: DeltaHistory, parent_version: int) -> range:
+    """Omit the parent, so that a gate does not wait for its sketch."""
+    return history.list_recent_versions(parent_version - 1)[:_BASELINE_VERSION_COUNT]
 
 
 class UndoneCopyTest:
@@ -40,7 +45,7 @@ class UndoneCopyTest:
         # Honest deltas are nearly orthogonal in the flat directions, which the filter amplifies.
         self._filtered = sketch.directions[FILTERED_POWER]
         self._directions = history.load_directions(self.versions, FILTERED_POWER)
-        recent = history.list_recent_versions(parent_version)[:_BASELINE_VERSION_COUNT]
+        recent = list_baseline_versions(history, parent_version)
         self._baseline = history.load_directions(recent, FILTERED_POWER) | self._directions
         # Padding in those directions changes neither the model's outputs nor the whitened delta.
         whitened = history.load_directions(self.versions, WHITENED_POWER)

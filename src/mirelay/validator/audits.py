@@ -45,4 +45,4 @@ class Auditor:
                 recipe=recipe,
             )
         score_micros, subject_hash = measurement.compute_score_micros(), compute_subject_hash(turn)
-        return ReportAudit(turn.turn_id, subject_hash, score_micros, gradient.example_count)
+        return ReportAudit(turn.turn_id, subject_hash, score_micros, measurement.example_count)

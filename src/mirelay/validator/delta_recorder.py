@@ -15,6 +15,7 @@ from mirelay.protocol.records import Version
 from mirelay.tasks.metric.metric import Metric
 from mirelay.validation.delta_history import METRIC_POWERS, DeltaHistory
 from mirelay.validation.legacy_history import delete_database, import_legacy_history
+from mirelay.validation.undone_copies import list_baseline_versions
 from mirelay.validator.lost_versions import LostVersions
 from mirelay.validator.replay import VersionReplay
 from mirelay.validator.versions import VersionReader
@@ -65,15 +66,17 @@ class DeltaRecorder:
                     self._pending_count = 0
 
     async def record_undone_versions(self, last_version: int, metric: Metric) -> bool:
-        """Read the unread undone versions, without waiting for a replay. Return if any exists."""
+        """Return whether any exists, and read what `UndoneCopyTest` needs, ahead of a replay."""
         await self._index_versions(last_version, metric)
         with self.open_history(metric) as history:
-            undone = set(history.list_undone_versions())
-            versions = [item for item in history.list_unread_versions() if item in undone]
+            if not (undone := history.list_undone_versions()):
+                return False
+            compared = {*undone, *list_baseline_versions(history, last_version)}
+            versions = [item for item in history.list_unread_versions() if item in compared]
             if versions := self._exclude_skipped(versions):
                 reader = self._create_reader("undone-weights", self._lost_versions)
                 await self._read_versions(history, metric, versions, reader)
-        return bool(undone)
+        return True
 
     async def retry_versions(self, last_version: int, metric: Metric) -> bool:
         """Read the skipped and the imported versions. No job waits. Return whether any remains."""

@@ -12,16 +12,19 @@ from mirelay.protocol.commands import ReportGate
 from mirelay.protocol.reasons import EXACT_FINDING_CODES, Reason
 from mirelay.protocol.records import Submission, Turn
 from mirelay.protocol.subjects import compute_subject_hash
-from mirelay.validation.findings import Finding
+from mirelay.validation.findings import Finding, ReasonCode
 from mirelay.validation.public_checks import (
     ROUNDING_TOLERANCE,
     check_public_limits,
     measure_delta,
 )
-from mirelay.validation.recent_copies import COPY_VERSION_COUNT, CopyDetector
+from mirelay.validation.secret_gradient import SecretGradient
 from mirelay.validation.secret_sample import HashedWeights
+from mirelay.validator.copies import CopySources
 from mirelay.validator.findings import convert_error, convert_finding
 from mirelay.validator.gradients import GradientCache
+from mirelay.validator.harm_sums import HarmSumsFile
+from mirelay.validator.refusals import RefusalCounter
 from mirelay.validator.segments import SegmentPrefetcher
 from mirelay.validator.terms import TermsReader
 from mirelay.validator.verification import verify_weights
@@ -29,8 +32,6 @@ from mirelay.validator.versions import VersionReader
 from mirelay.validator.worker import Worker
 from mirelay.weights.model_weights import FloatArray, Weights
 from mirelay.weights.segment import SegmentError, create_child
-
-_REPLAYED_VERSION_COUNT = 5
 
 
 class GateRunner:
@@ -41,15 +42,21 @@ class GateRunner:
         terms: TermsReader,
         segments: SegmentPrefetcher,
         gradients: GradientCache,
+        copies: CopySources,
+        refusals: RefusalCounter,
+        harm_sums: HarmSumsFile,
     ) -> None:
         self.worker = worker
         self._reader = reader
         self._terms = terms
         self._segments = segments
         self._gradients = gradients
-        self._samples: dict[tuple[CopyDetector, str], FloatArray] = {}
-        self._next_parent: tuple[int, Weights] | None = None
-        self._refused_turn_ids: dict[int, set[int]] = {}  # By the latest parent's version.
+        self._copies = copies
+        self._refusals = refusals
+        self._harm_sums = harm_sums
+        # Both begin with the parent's version and the number of its refused children.
+        self._next_parent: tuple[int, int, Weights] | None = None
+        self._prepared_seed: tuple[int, int] | None = None
 
     async def prepare_worker(self, version: int, head: Weights) -> None:
         """Select the backend and run the slow first batch, so that no gate waits for them."""
@@ -57,8 +64,8 @@ class GateRunner:
         _, limits = terms.load_settings(worker.runner.task, version)
         await worker.run_function(worker.select_backend, head, limits)
         await worker.run_function(worker.fill_prefix_cache, head)
-        await self.sample_ancestors(version)
-        self._next_parent = version, head
+        await self._copies.prepare_sources(version, terms.metric)
+        self._next_parent = version, await self._refusals.count_refusals(version), head
         await self.prepare_next_gate()
 
     async def prepare_next_gate(self) -> None:
@@ -66,25 +73,19 @@ class GateRunner:
         parent, self._next_parent = self._next_parent, None
         if parent is not None:
             await self.worker.run_function(self._prepare_parent, *parent)
+            await self.worker.run_function(self._harm_sums.save_sums)
 
-    def _prepare_parent(self, version: int, parent: Weights) -> None:
-        self.worker.seed_checker("parent", version, len(self._refused_turn_ids.get(version, ())))
+    def _prepare_parent(self, version: int, refusal_count: int, parent: Weights) -> None:
+        if self._prepared_seed != (version, refusal_count):  # Another validator has refused a turn.
+            self.worker.checker.prepare_parent(None)
+        self._prepared_seed = version, refusal_count
+        self.worker.seed_checker("parent", version, refusal_count)
         self.worker.checker.prepare_parent(parent)
 
-    async def sample_ancestors(self, version: int) -> list[FloatArray]:
-        """Return samples for the test for copies. Only the newest versions are worth a replay."""
-        detector, samples = self.worker.checker.copy_detector, {}
-        lineage = await self._reader.list_lineage(version, COPY_VERSION_COUNT)
-        for record in lineage:
-            if (key := (detector, record.weights_hash)) in self._samples:
-                samples[key] = self._samples[key]
-            elif record in lineage[-_REPLAYED_VERSION_COUNT:] or self._reader.recent.find_weights(
-                key[1]
-            ):
-                _, weights = await self._reader.get_weights(record.version, record.weights_hash)
-                samples[key] = detector.sample_weights(weights)
-        self._samples = samples
-        return list(samples.values())
+    async def follow_head(self, version: int) -> None:
+        """Read what the gate of a child of `version` needs, so that a takeover does not wait."""
+        await self._copies.sample_ancestors(version)
+        await self._refusals.count_refusals(version)
 
     async def run_job(self, job: Job) -> ReportGate:
         turn = job.turn
@@ -103,32 +104,41 @@ class GateRunner:
         terms = await self._terms.fetch_terms(turn)
         _, limits = terms.load_settings(worker.runner.task, version)
         _, parent = await self._reader.get_weights(version, turn.parent_hash)
-        self._next_parent = version, parent
+        refusal_count = await self._refusals.count_refusals(version)
+        self._next_parent = version, refusal_count, parent
         segments = await self._segments.take_segments(submission.segments)
         child = await worker.run_function(decode_submission, turn, submission, parent, segments)
         if isinstance(child, Reason):
             return child
         await worker.run_function(worker.select_backend, parent, limits)
-        ancestors = await self.sample_ancestors(version)
-        gradient = await self._gradients.find_gradient(worker, version)
-        refused_ids = self._refused_turn_ids.get(version, set()) - {turn.turn_id}
+        delta = await worker.run_function(measure_delta, terms.metric, parent, child.weights)
+        arguments = parent, child.weights, delta
 
-        def check_child() -> Finding | None:
-            delta = measure_delta(terms.metric, parent, child.weights)
-            arguments = parent, child.weights, delta
-            if finding := check_public_limits(limits, *arguments, ROUNDING_TOLERANCE):
-                return finding
-            self._prepare_parent(version, parent)
+        def check_child(
+            gradient: SecretGradient | None, ancestors: list[FloatArray]
+        ) -> Finding | None:
+            self._prepare_parent(version, refusal_count, parent)
+            self._harm_sums.load_sums()
             worker.seed_checker("child", child.weights_hash)
             return worker.checker.check_child(
-                limits, gradient, *arguments, len(refused_ids), ancestors
+                limits, gradient, *arguments, refusal_count, ancestors
             )
 
-        if (finding := await worker.run_function(check_child)) is None:
+        finding = await worker.run_function(
+            check_public_limits, limits, *arguments, ROUNDING_TOLERANCE
+        )
+        if finding is None:
+            if await self._copies.is_undone_copy(turn, terms.metric, delta.values, refusal_count):
+                finding = Finding(ReasonCode.COPIED_DELTA)
+            else:
+                ancestors = await self._copies.sample_ancestors(version)
+                gradient = await self._gradients.find_gradient(worker, version)
+                finding = await worker.run_function(check_child, gradient, ancestors)
+        if finding is None:
             self._reader.recent.add_weights(child)
-            self._next_parent = version + 1, child.weights
+            self._next_parent = version + 1, 0, child.weights
         elif not finding.is_exact:
-            self._refused_turn_ids = {version: refused_ids | {turn.turn_id}}
+            self._next_parent = version, refusal_count + 1, parent
         return convert_finding(worker.runner.task, finding)
 
 

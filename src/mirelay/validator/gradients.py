@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import deque
+from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 from mirelay.validation.secret_gradient import (
@@ -9,6 +10,7 @@ from mirelay.validation.secret_gradient import (
     compute_gradient_interval,
     compute_secret_gradient,
     count_anchor_versions,
+    count_gradient_examples,
 )
 from mirelay.validator.versions import VersionReader
 from mirelay.validator.worker import Worker
@@ -26,7 +28,12 @@ class _Entry(NamedTuple):
 class GradientCache:
     """Each method receives the worker of its caller, whose secret dataset the result is from."""
 
-    def __init__(self, reader: VersionReader) -> None:
+    def __init__(
+        self, reader: VersionReader, fetch_min_count: Callable[[int], Awaitable[int]]
+    ) -> None:
+        """`fetch_min_count` returns the number of examples that a version's children need."""
+        self._fetch_min_count = fetch_min_count
+        self._min_count = 0
         self._reader = reader
         self._entries = deque[_Entry](maxlen=_MAX_GRADIENT_COUNT)
         self._lock = asyncio.Lock()
@@ -36,9 +43,9 @@ class GradientCache:
         self, worker: Worker, version: int, interval_count: int = _MAX_INTERVAL_COUNT
     ) -> SecretGradient | None:
         """Return the newest gradient for a child of `version`, without waiting for one."""
-        count = interval_count * compute_gradient_interval(worker.secret_data, version)
-        for record in reversed(await self._reader.list_lineage(version, count)):
-            for entry in self._entries:
+        interval = compute_gradient_interval(worker.secret_data, version, self._min_count)
+        for record in reversed(await self._reader.list_lineage(version, interval_count * interval)):
+            for entry in reversed(self._entries):
                 if entry[:2] == (worker.secret_data_hash, record.version):
                     return entry.gradient
         return None
@@ -52,14 +59,19 @@ class GradientCache:
             await self.refresh_gradient(worker, version)
 
     async def get_audit_gradient(self, worker: Worker, version: int) -> SecretGradient:
+        self._min_count = min_count = await self._fetch_min_count(version)
         gradient = await self.find_gradient(worker, version, self._audit_interval_count)
-        return gradient or await self.refresh_gradient(worker, version)
+        if gradient is None or self._is_too_small(worker, gradient):
+            gradient = await self.refresh_gradient(worker, version)
+        return gradient._replace(min_example_count=min_count)
 
     async def refresh_gradient(self, worker: Worker, version: int) -> SecretGradient:
         """Compute a gradient at `version`, unless one is less than an interval old."""
         async with self._lock:
-            if gradient := await self.find_gradient(worker, version, 1):
+            gradient = await self.find_gradient(worker, version, 1)
+            if gradient and not self._is_too_small(worker, gradient):
                 return gradient
+            self._min_count = min_count = await self._fetch_min_count(version)
             lineage = await self._reader.list_lineage(version, count_anchor_versions(version))
             anchor = await self._reader.average_versions(lineage)
 
@@ -70,8 +82,13 @@ class GradientCache:
                     worker.secret_data,
                     worker.create_generator("gradient", lineage[-1].weights_hash),
                     version,
+                    example_count=count_gradient_examples(worker.secret_data, version, min_count),
                 )
                 return _Entry(worker.secret_data_hash, lineage[-1].version, gradient)
 
             self._entries.append(entry := await worker.run_function(compute_entry))
             return entry.gradient
+
+    def _is_too_small(self, worker: Worker, gradient: SecretGradient) -> bool:
+        """The ledger compares the scores of samples that differ by less than a third."""
+        return 3 * gradient.example_count <= 2 * min(self._min_count, len(worker.secret_data))

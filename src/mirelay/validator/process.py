@@ -6,6 +6,7 @@ import time
 from collections.abc import AsyncIterator, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, asynccontextmanager, contextmanager, nullcontext
+from functools import partial
 from pathlib import Path
 from typing import NoReturn, Protocol
 
@@ -38,13 +39,17 @@ from mirelay.validator.connection import (
     has_learned_urls,
     store_restored_urls,
 )
+from mirelay.validator.copies import CopySources
 from mirelay.validator.delta_recorder import DeltaRecorder
 from mirelay.validator.findings import describe_verdict
 from mirelay.validator.gates import GateRunner
 from mirelay.validator.gradients import GradientCache
+from mirelay.validator.harm_sums import HarmSumsFile
 from mirelay.validator.health import ValidatorHealth, check_disk
 from mirelay.validator.jobs import JobRunner
 from mirelay.validator.lost_versions import LostVersions
+from mirelay.validator.refusals import RefusalCounter
+from mirelay.validator.sample_size import fetch_min_example_count
 from mirelay.validator.secret_data import has_rotated_data
 from mirelay.validator.segments import SegmentPrefetcher
 from mirelay.validator.steering import SteeringRunner
@@ -157,8 +162,19 @@ class _Validator:
         client, segments = self._client, self._segments
         review_reader = self._create_reader("review-weights")
         terms = TermsReader(client, self._directory / "metrics", gate_worker.runner.manifest)
-        gradients = GradientCache(self._create_reader("anchor-weights"))
-        gates = GateRunner(gate_worker, self._head_reader, terms, segments, gradients)
+        gradients = GradientCache(
+            self._create_reader("anchor-weights"), partial(fetch_min_example_count, client)
+        )
+        gates = GateRunner(
+            gate_worker,
+            self._head_reader,
+            terms,
+            segments,
+            gradients,
+            CopySources(client, gate_worker, self._head_reader, self._recorder),
+            RefusalCounter(client),
+            HarmSumsFile(gate_worker, self._directory / "harm-sums.npz"),
+        )
         auditor = Auditor(self._recorder)
         reviews = JobRunner(client, review_worker, review_reader, terms, gradients, auditor)
         steering_reader = self._create_reader("steering-weights")
@@ -171,7 +187,7 @@ class _Validator:
         usage = UsageRecorder(self._directory)
         try:
             await run_until_first_exit(
-                self._follow_head(),
+                self._follow_head(gates),
                 self._prefetch_terms(terms),
                 self._record_deltas(terms),
                 self._retry_deltas(terms),
@@ -224,7 +240,7 @@ class _Validator:
         _logger.info("Replaying the recent versions.")
         while True:
             async with self._recover_from_failure("Replaying the recent versions", runner.worker):
-                await self._load_head()
+                await runner.follow_head((await self._client.get_head()).version)
                 # Other validators have advanced the head meanwhile.
                 return await runner.prepare_worker(*await self._load_head())
 
@@ -233,11 +249,11 @@ class _Validator:
         _, weights = await self._head_reader.get_weights(head.version, head.weights_hash)
         return head.version, weights
 
-    async def _follow_head(self) -> NoReturn:
+    async def _follow_head(self, gates: GateRunner) -> NoReturn:
         """Stay near the head, so that this validator can take over the gates at once."""
         while True:
             async with _suppress_transient_error("Following the head"):
-                version, _ = await self._load_head()
+                await gates.follow_head(version := (await self._client.get_head()).version)
                 if version > self._gated_version:
                     self._is_gating.clear()
                 await asyncio.sleep(_HEAD_POLL_INTERVAL_S)

@@ -184,7 +184,8 @@ def _check_pay(outlook: PayOutlook | None) -> Iterator[Finding]:
             False,
             f"Pay is {state}, because {outlook.example_count:,} secret examples are too few to "
             "distinguish recent turns from noise.",
-            f"Add about {outlook.required_example_count - outlook.example_count:,} examples with "
+            "The next scores read more of the secret dataset, if it has more. Otherwise replace it "
+            f"with about {outlook.required_example_count:,} new examples, using "
             "`mirelay network rotate-secret`. If the model no longer improves, close the network.",
         )
 

@@ -1,0 +1,69 @@
+"""F1711: other accounts cannot return an undone delta to the lineage."""
+
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from mirelay.validator.copies import CopySources
+from tests.validator import test_audits
+
+chain = test_audits.chain
+
+
+async def is_refused(chain, delta, *, is_author=False, refusal_count=0):
+    """Ask a validator that has just started."""
+    author_id = chain.state.turns[1].account_id
+    turn = SimpleNamespace(
+        parent_version=chain.state.head.version, account_id=author_id if is_author else "other"
+    )
+    sources = CopySources(chain, chain, chain, chain.create_recorder())
+    return await sources.is_undone_copy(turn, chain.metric, delta, refusal_count)
+
+
+async def test_deep_revert_keeps_undone_versions(chain):
+    deltas = chain.append_versions(400)
+    chain.revert_version(21)
+    for delta in deltas[20], deltas[399], 0.1 * sum(deltas[30:40]), deltas[50] + chain.draw_delta():
+        assert await is_refused(chain, delta)
+        assert not await is_refused(chain, delta, is_author=True)
+    assert not await is_refused(chain, chain.draw_delta())
+
+
+async def test_inverted_delta_is_refused_after_many_versions(chain):
+    (delta,) = chain.append_versions(1)
+    chain.append_delta(-delta)
+    chain.append_versions(40)
+    get_versions = chain.get_versions
+
+    async def get_versions_with_an_inverse(start, count):
+        return [
+            replace(item, turn_id=None, inverted_version=1) if item.version == 2 else item
+            for item in await get_versions(start, count)
+        ]
+
+    chain.get_versions = get_versions_with_an_inverse
+    assert await is_refused(chain, delta + chain.draw_delta())
+    assert not await is_refused(chain, delta, is_author=True)
+
+
+async def test_honest_deltas_that_resemble_each_other_raise_the_limit(chain):
+    shared_delta = 1.2 * chain.draw_delta()
+    deltas = [shared_delta + chain.draw_delta() for _ in range(8)]
+    for delta in deltas:
+        chain.append_delta(delta)
+    chain.revert_version(3)
+    assert not await is_refused(chain, shared_delta + chain.draw_delta())
+    assert await is_refused(chain, deltas[4])
+
+
+@pytest.mark.parametrize(
+    ("refusal_count", "expected"), [(10, [True, True]), (11, [False, True]), (64, [False, False])]
+)
+async def test_no_undone_delta_stops_the_chain_for_good(chain, refusal_count, expected):
+    *_, delta = chain.append_versions(8)
+    chain.revert_version(8)
+    deltas = delta + chain.draw_delta(), delta
+    assert [
+        await is_refused(chain, item, refusal_count=refusal_count) for item in deltas
+    ] == expected
