@@ -59,8 +59,8 @@ def compute_direction(monkeypatch):
 
 @pytest.mark.parametrize("epsilon", [0.1, 1, 8, 32])
 def test_noise_meets_the_exact_bound_of_the_gaussian_mechanism(epsilon):
-    """Balle and Wang (2018), Theorem 8."""
-    sigma = private_training.compute_noise_multiplier(epsilon)
+    """Balle and Wang (2018), Theorem 8. Replacing a unit vector moves the sum by 2 (F1743)."""
+    sigma = private_training.compute_noise_multiplier(epsilon) / 2
     first, second = (math.erfc((epsilon * sigma + x / sigma) / 2**0.5) / 2 for x in (-0.5, 0.5))
     assert 1e-7 < first - math.exp(epsilon) * second <= private_training.PRIVACY_DELTA
 

@@ -2,6 +2,7 @@
 
 Each example adds one gradient of norm at most 1 to exactly one noisy sum. The whole turn is then
 one Gaussian mechanism for that example, however often its weights are read or rebased.
+Neighboring datasets differ in the content of one example (OpenDP's `ChangeOneDistance`).
 """
 
 import functools
@@ -25,13 +26,15 @@ from mirelay.tasks.training.session import TrainingSession
 from mirelay.weights.model_weights import Weights
 
 PRIVACY_DELTA = 1e-5
+# A turn reads a public number of examples, so an absent one is replaced, perhaps by its opposite.
+_SENSITIVITY = 2.0
 _RELATIVE_STEP_SIZE = 0.01  # Of the parameters' norm, at a learning rate of 1.
 _ROUNDING_MARGIN = 1.001
 
 
 @functools.cache
 def compute_noise_multiplier(epsilon: float) -> float:
-    """Return the standard deviation that gives `epsilon` to a sum of sensitivity 1."""
+    """Return the standard deviation that gives `epsilon` to a sum of vectors of norm at most 1."""
     require_extras(["opendp"])
     import opendp.prelude as dp
 
@@ -40,7 +43,7 @@ def compute_noise_multiplier(epsilon: float) -> float:
     def is_private(scale: float) -> bool:
         space = dp.atom_domain(T=float, nan=False), dp.absolute_distance(T=float)
         mechanism: Any = dp.c.make_zCDP_to_approxDP(dp.m.make_gaussian(*space, scale))
-        return bool(mechanism.map(1.0).epsilon(PRIVACY_DELTA) <= epsilon)
+        return bool(mechanism.map(_SENSITIVITY).epsilon(PRIVACY_DELTA) <= epsilon)
 
     return float(dp.binary_search(is_private, (0.1, 1e4)))
 
