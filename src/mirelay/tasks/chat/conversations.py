@@ -1,11 +1,13 @@
 """Normalizes the common schemas of conversations, and formats them for a model."""
 
 import itertools
+import re
 import unicodedata
 from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
 
 from mirelay.tasks.sequences.examples import UnusableError, get_first_value, normalize_record
+from mirelay.tasks.text.formats import TextFormat, is_format_at_least
 
 _ROLES = {
     **dict.fromkeys(("system", "developer"), "system"),
@@ -14,6 +16,7 @@ _ROLES = {
 }
 _PROMPT_KEYS = ("instruction", "prompt", "question", "context", "input")
 _REPLY_KEYS = ("completion", "output", "response", "answer")
+_ZERO = re.compile(r"[+-]?(0+[.,]?0*|\.0+)(e[+-]?\d+)?|false", re.IGNORECASE)
 
 
 class Message(NamedTuple):
@@ -24,6 +27,8 @@ class Message(NamedTuple):
 
 def parse_conversation(record: Mapping[str, Any]) -> list[Message] | None:
     """Return the messages up to the last reply that is trained, or None for another schema."""
+    if is_format_at_least(TextFormat.PROSE) and _is_exempt(record):
+        raise UnusableError("its weight is 0")
     if get_first_value(record, "tools", "functions"):
         raise UnusableError("uses tools, which are not supported")
     items = get_first_value(record, "messages", "conversations", "conversation")
@@ -74,6 +79,13 @@ def format_conversation(
     return "".join(parts), list(map(range, offsets[::2], offsets[1::2]))
 
 
+def _is_exempt(fields: Mapping[str, Any]) -> bool:
+    """JSON's numbers are parsed as text."""
+    if not is_format_at_least(TextFormat.PROSE):
+        return fields.get("weight") in ("0", "0.0", False)
+    return bool(_ZERO.fullmatch(str(fields.get("weight")).strip()))
+
+
 def _convert_prompt_record(record: Mapping[str, Any]) -> list[Any] | None:
     prompts = [record[key] for key in _PROMPT_KEYS if key in record]
     if not prompts or (reply := get_first_value(record, *_REPLY_KEYS)) is None:
@@ -90,5 +102,5 @@ def _parse_message(item: Any) -> Message:
         raise UnusableError("uses tools, which are not supported")
     if not (role := _ROLES.get(str(get_first_value(fields, "role", "from")).strip().lower())):
         raise UnusableError("has a role other than system, user and assistant")
-    is_target = role == "assistant" and fields.get("weight") not in ("0", "0.0", False)
+    is_target = role == "assistant" and not _is_exempt(fields)
     return Message(role, parse_content(get_first_value(fields, "content", "value")), is_target)
