@@ -135,6 +135,8 @@ class NetworkSpecification(Message, frozen=True, kw_only=True):
         if (seconds := self.initial_training_seconds) is None:
             seconds = min(_INITIAL_TRAINING_TURN_COUNT * turn_s, _MAX_DEFAULT_INITIAL_TRAINING_S)
         step_count = round(turn_step_count * seconds / turn_s)
+        if self.checkpoint is not None:
+            return max(step_count, int(seconds > 0))
         return step_count or _WARMUP_TURN_COUNT * turn_step_count
 
     def check_data_paths(self) -> None:

@@ -99,6 +99,13 @@ class ModelFitter:
         indices = self._create_generator().permutation(len(training_data))
         indices = indices[: int(self._training_share * len(indices))]
         trainer = InitialTrainer(runner, recipe, training_data, secret_data)
+        if is_pretrained and self._specification.initial_training_seconds == 0:
+            quality = self._run_phase(
+                "Evaluating version 0",
+                EVALUATION_EXAMPLE_COUNT,
+                partial(trainer.evaluate_weights, weights),
+            )
+            return recipe, weights, TrainingSummary(quality, 0, 0.0, 0.0, is_converged=True)
         # A fitted head tolerates only a rate that is measured on it (journal/version-0.md).
         fits_head = is_pretrained and recipe.is_preconditioned
         if fits_head and (head_name := find_head(runner, weights, training_data)):
