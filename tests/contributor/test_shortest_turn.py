@@ -9,9 +9,15 @@ from msgspec.structs import replace
 
 from mirelay.cli import sessions
 from mirelay.contributor.check import findings, practice
+from mirelay.contributor.head_tracker import HeldVersion
 from mirelay.contributor.requirements import Limits
 from mirelay.contributor.trainer import Trainer
 from mirelay.contributor.work import fetch_terms
+from mirelay.operator.configuration.minimum_turn import fit_earlier_timeout
+from mirelay.protocol.network import RecipeRecord
+from mirelay.tasks.training.recipe import create_recipe, encode_recipe
+from mirelay.validation.public_limits import encode_limits
+from tests.contributor.network import calibrate_once
 from tests.contributor.scripted import CrashingContributor
 from tests.contributor.test_findings import RESULT, TERMS
 
@@ -40,13 +46,54 @@ async def test_minimum_of_the_task_outranks_the_calibrated_steps(network, traine
     assert budget.required_step_count == budget.max_step_count == step_count
 
 
-async def test_minimum_far_above_the_calibrated_steps_is_refused_before_a_turn(network, trainer):
+async def test_minimum_far_above_the_calibrated_steps_passes_the_self_check(network, trainer):
+    """F1741: an existing network whose turns are far shorter than the minimum keeps training."""
     terms = await fetch_terms(network.client)
     trainer.warm_up(terms)
     step_count = 4 * trainer.limits.max_step_count
     trainer.runner.task.min_example_count = step_count * trainer.recipe.batch_size
-    with pytest.raises(ValueError, match="higher step_count"):
-        trainer.warm_up(terms)
+    trainer.indices = np.resize(trainer.indices, trainer.runner.task.min_example_count)
+    weights = calibrate_once().weights
+    budget = trainer.start_session(HeldVersion(0, weights.compute_hash(), weights), terms)
+    assert budget.required_step_count == step_count
+    for _ in range(step_count):
+        trainer.run_step()
+    trainer.check_result(trainer.encode_result(1, trainer.get_trained_weights(), byte_share=1.0))
+
+
+@pytest.mark.parametrize("optimizer", ["adamw", "natural"])
+@pytest.mark.parametrize(
+    ("batch_size", "example_count"),
+    [(8, 100), (8, 400), (32, 100), (32, 131), (64, 130), (128, 130)],
+)
+async def test_required_steps_read_100_examples(
+    network, trainer, optimizer, batch_size, example_count
+):
+    """F1741"""
+    terms = await fetch_terms(network.client)
+    recipe = create_recipe(trainer.runner.task, {"optimizer": optimizer, "batch_size": batch_size})
+    terms = dataclasses.replace(
+        terms, recipe=replace(terms.recipe, recipe_json=encode_recipe(recipe))
+    )
+    trainer.indices, weights = trainer.indices[:example_count], calibrate_once().weights
+    budget = trainer.start_session(HeldVersion(0, weights.compute_hash(), weights), terms)
+    for _ in range(budget.required_step_count):
+        trainer.run_step()
+    assert 100 <= trainer.session.used_example_count < 100 + batch_size
+
+
+@pytest.mark.parametrize(("step_count", "is_extended"), [(4, True), (13, True), (64, False)])
+async def test_activation_extends_the_timeout_of_short_turns(network, step_count, is_extended):
+    """F1741"""
+    model, parameters = calibrate_once(), await network.client.get_parameters()
+    record = RecipeRecord(
+        encode_recipe(replace(model.recipe, batch_size=8)),
+        encode_limits(replace(model.limits, step_count=step_count)),
+    )
+    parameters = replace(parameters, turn_duration_ms=60_000, turn_timeout_ms=75_000)
+    timeout_ms = fit_earlier_timeout(parameters, record).turn_timeout_ms
+    assert (timeout_ms > 75_000) == is_extended
+    assert timeout_ms >= 2 * 13 * 60_000 / step_count
 
 
 async def test_startup_includes_the_scan_of_the_data(network, trainer, monkeypatch):

@@ -8,7 +8,13 @@ import urllib.parse
 
 import pytest
 
-from mirelay.tasks.text.personal_data import has_personal_data, remove_personal_data
+from mirelay.tasks.text.dataset import load_text
+from mirelay.tasks.text.files import list_skipped_text
+from mirelay.tasks.text.personal_data import (
+    PARAGRAPH_SKIP_REASON,
+    has_personal_data,
+    remove_personal_data,
+)
 from mirelay.tasks.text.secrets import has_secret
 from tests.tasks.planted_secrets import BASE62, create_secrets
 
@@ -152,3 +158,10 @@ def test_file_without_empty_lines_loses_only_nearby_lines():
     lines = [f"Line {index} of a long text.\n" for index in range(200)]
     text = "".join([*lines[:100], "Call 415-555-\n", "0112 today.\n", *lines[100:]])
     assert remove_personal_data(text) == "".join(lines[:99] + lines[100:])
+
+
+def test_next_byte_skips_and_lists_personal_data(tmp_path):
+    (tmp_path / "a.txt").write_text(f"Write to anna@example.org.\n\n{'a' * 64}")
+    dataset = load_text(tmp_path, 64)
+    assert dataset.get_byte_sequences(slice(None)).tobytes() == b"a" * 64
+    assert list_skipped_text(tmp_path) == [(b"a.txt", PARAGRAPH_SKIP_REASON)]

@@ -36,9 +36,9 @@ def index_with_progress(
 ) -> None:
     """Report on standard error. Other tasks, and packed datasets, need no index."""
     if task_name == TEXT_TASK_NAME and path.is_dir():
-        from mirelay.tasks.text.files import scan_text_files  # It imports NumPy.
+        from mirelay.tasks.text.files import list_skipped_text  # It imports NumPy.
 
-        _report_skipped_paths(scan_text_files(path).skipped_paths)
+        _report_skipped_paths(list_skipped_text(path))
     if task_name in SEQUENCE_SUFFIXES:
         _report_sequences(task_name, options, path)
     if task_name not in PHOTO_OPTION_TYPES or not path.is_dir():

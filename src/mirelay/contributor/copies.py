@@ -1,41 +1,119 @@
 """Recognizes inexact copies of used examples, also after the originals have left the dataset."""
 
 import io
+from collections.abc import Iterable
 from pathlib import Path
+from typing import Protocol, runtime_checkable
 
 import numpy as np
+from blake3 import blake3
+from numpy.typing import NDArray
 
 from mirelay.contributor.state import StateError
 from mirelay.storage.files import write_file_atomically
 from mirelay.tasks.data.example_ids import ComparableDataset, list_example_ids
-from mirelay.tasks.task import Dataset, ExampleIds
+from mirelay.tasks.task import Dataset, ExampleIds, IdentifiedDataset, Indices
+
+
+@runtime_checkable
+class OverlappingDataset(Protocol):
+    """A dataset of text, whose examples can repeat parts of each other."""
+
+    def create_comparison(self) -> ComparableDataset: ...
+
+
+class _BatchComparison:
+    """Compares the examples of a custom task whose ids change with its fingerprint."""
+
+    def __init__(self, dataset: Dataset) -> None:
+        digests = (self._hash_example(dataset, index) for index in range(len(dataset)))
+        self._signatures = np.frombuffer(b"".join(digests), "V8")
+
+    def read_signatures(self) -> NDArray[np.void]:
+        return self._signatures
+
+    def find_copies(self, signatures: NDArray[np.void]) -> Indices:
+        keys = np.ascontiguousarray(signatures).view("<u8")
+        return np.flatnonzero(np.isin(self._signatures.view("<u8"), keys))
+
+    @staticmethod
+    def _hash_example(dataset: Dataset, index: int) -> bytes:
+        batch = dataset.load_batch(np.array([index]))
+        return blake3(repr([(key, batch[key].tolist()) for key in sorted(batch)]).encode()).digest(
+            8
+        )
 
 
 def find_used_copies(
-    path: Path, dataset: Dataset, used_ids: ExampleIds, pending_ids: ExampleIds | None = None
+    path: Path,
+    dataset: Dataset,
+    used_ids: ExampleIds,
+    pending_ids: ExampleIds | None = None,
+    earlier_datasets: Iterable[Dataset] | None = None,
 ) -> ExampleIds:
     """Return the ids of the copies in `dataset` that `used_ids` lacks.
 
+    `earlier_datasets` are the same files in the earlier text formats, if those can differ. They
+    are read only while a used id has no signature.
     Afterwards, `path` has the signatures of `used_ids`, `pending_ids` and `dataset`.
     """
-    if not isinstance(dataset, ComparableDataset):
+    compares_batches = earlier_datasets is not None or path.exists()
+    if (comparison := _create_comparison(dataset, compares_batches)) is None:
         return used_ids[:0]
-    ids, signatures = list_example_ids(dataset), dataset.read_signatures()
+    records = _create_records(ids := list_example_ids(dataset), comparison)
+    stored = _read_records(path, records[:0])
+    kept_ids = used_ids if pending_ids is None else np.concatenate([used_ids, pending_ids])
+    absent_ids = np.setdiff1d(kept_ids, ids)
+    kept = stored[np.isin(stored["id"], absent_ids)]
+    earlier_iterator = iter(earlier_datasets or ())
+    while len(unknown_ids := np.setdiff1d(absent_ids, kept["id"])):
+        if (earlier := next(earlier_iterator, None)) is None:
+            break
+        is_unknown = np.isin(earlier_ids := list_example_ids(earlier), unknown_ids)
+        if is_unknown.any() and (other := _create_comparison(earlier, compares_batches)):
+            kept = np.concatenate([kept, _create_records(earlier_ids, other)[is_unknown]])
+
+    def find_copied_ids(candidates: NDArray[np.void]) -> ExampleIds:
+        signatures = candidates["signature"][np.isin(candidates["id"], used_ids)]
+        if len(signatures) == 0:  # The search would read every signature again.
+            return used_ids[:0]
+        return np.setdiff1d(ids[comparison.find_copies(signatures)], used_ids)
+
+    copied_ids = find_copied_ids(kept)
+    if isinstance(dataset, OverlappingDataset) and len(new_ids := np.setdiff1d(ids, stored["id"])):
+        # An edited copy can lie beside its original. Without a record, it is new at each call.
+        new_copied_ids = np.intersect1d(find_copied_ids(records), new_ids)
+        records = records[~np.isin(ids, new_copied_ids)]
+        copied_ids = np.union1d(copied_ids, new_copied_ids)
+    np.save(buffer := io.BytesIO(), np.concatenate([kept, records]))
+    write_file_atomically(path, buffer.getvalue(), mode=0o600)
+    return copied_ids
+
+
+def _create_comparison(dataset: Dataset, compares_batches: bool) -> ComparableDataset | None:
+    if isinstance(dataset, ComparableDataset):
+        return dataset
+    if isinstance(dataset, OverlappingDataset):
+        return dataset.create_comparison()
+    if compares_batches and not isinstance(dataset, IdentifiedDataset):
+        return _BatchComparison(dataset)
+    return None
+
+
+def _create_records(ids: ExampleIds, comparison: ComparableDataset) -> NDArray[np.void]:
+    signatures = comparison.read_signatures()
     records = np.empty(len(ids), [("id", "<u8"), ("signature", signatures.dtype)])
     records["id"], records["signature"] = ids, signatures
+    return records
+
+
+def _read_records(path: Path, default: NDArray[np.void]) -> NDArray[np.void]:
     try:
-        stored = np.load(path) if path.exists() else records[:0]
-        if (stored.dtype, stored.ndim) != (records.dtype, 1):
+        stored: NDArray[np.void] = np.load(path) if path.exists() else default
+        if (stored.dtype, stored.ndim) != (default.dtype, 1):
             raise ValueError(f"It has the type {stored.dtype} and the shape {stored.shape}.")
     except Exception as error:  # NumPy parses the header as Python code.
         raise StateError(
             f"Cannot read {path}: {error} Without this file, only exact copies count as used."
         ) from error
-    kept_ids = used_ids if pending_ids is None else np.concatenate([used_ids, pending_ids])
-    kept = stored[np.isin(stored["id"], np.setdiff1d(kept_ids, ids))]
-    removed = kept[np.isin(kept["id"], used_ids)]
-    np.save(buffer := io.BytesIO(), np.concatenate([kept, records]))
-    write_file_atomically(path, buffer.getvalue(), mode=0o600)
-    if len(removed) == 0:  # The search would read every signature again.
-        return used_ids[:0]
-    return np.setdiff1d(ids[dataset.find_copies(removed["signature"])], used_ids)
+    return stored

@@ -2,8 +2,9 @@
 
 import dataclasses
 import logging
+import math
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -32,7 +33,6 @@ from mirelay.contributor.work import (
     TurnTerms,
     count_required_steps,
     get_min_example_count,
-    require_calibrated_steps,
 )
 from mirelay.protocol.network import TaskSpecification
 from mirelay.tasks.compute.backend_selection import (
@@ -49,6 +49,7 @@ from mirelay.tasks.metric.blob import decode_metric
 from mirelay.tasks.metric.metric import create_euclidean_metric
 from mirelay.tasks.models.memory_guard import limit_model_memory
 from mirelay.tasks.task import Dataset, ExampleIds, Indices
+from mirelay.tasks.text.formats import CURRENT_FORMAT, EARLIER_FORMATS, use_text_format
 from mirelay.tasks.training.recipe import RecipeSettings
 from mirelay.tasks.training.recipe_training import run_recipe_step, start_recipe_session
 from mirelay.tasks.training.runner import ModelRunner
@@ -108,13 +109,11 @@ class Trainer:
 
     def load_dataset(self, data_stamps: frozenset[int]) -> None:
         """Read `data_stamps` before this call, so that no change is missed."""
-        task = self.runner.task
-        with self.selection.activate():
-            dataset: Dataset = (
-                task.load_contributed_dataset(self._data_path)
-                if hasattr(task, "load_contributed_dataset")
-                else task.load_dataset(self._data_path)
-            )
+        with use_text_format(CURRENT_FORMAT) as scope:
+            dataset = self._read_dataset()
+        self._earlier_datasets = (
+            self._iterate_earlier_datasets() if scope.has_skipped_text else None
+        )
         if (
             has_example_stamps(self._task)
             and isinstance(dataset, StampedDataset)
@@ -125,11 +124,34 @@ class Trainer:
         self._random_generator = np.random.default_rng(int(dataset.compute_fingerprint(), 16))
         self._order = ExampleOrder(list_example_ids(dataset), self._random_generator)
 
+    def _read_dataset(self) -> Dataset:
+        task = self.runner.task
+        with self.selection.activate():
+            dataset: Dataset = (
+                task.load_contributed_dataset(self._data_path)
+                if hasattr(task, "load_contributed_dataset")
+                else task.load_dataset(self._data_path)
+            )
+        return dataset
+
+    def _iterate_earlier_datasets(self) -> Iterator[Dataset]:
+        """An earlier release skipped less text, so it may have recorded other ids for the rest."""
+        # The built-in tasks' earlier formats differ only by whole files, which keeps the other ids.
+        for text_format in EARLIER_FORMATS[: 1 if has_example_stamps(self._task) else None]:
+            try:
+                with use_text_format(text_format):
+                    dataset = self._read_dataset()
+            except ValueError:  # That release could not load these files either.
+                continue
+            yield dataset
+
     def pack_copied_ids(
         self, used_ids: ExampleIds, pending_ids: ExampleIds, signatures_path: Path
     ) -> bytes:
         """Return the ids of the examples that `used_ids` contains only as an alias or a copy."""
-        ids = find_used_copies(signatures_path, self.dataset, used_ids, pending_ids)
+        ids = find_used_copies(
+            signatures_path, self.dataset, used_ids, pending_ids, self._earlier_datasets
+        )
         return np.union1d(ids, resolve_aliases(self.dataset, used_ids)).astype("<u8").tobytes()
 
     def select_examples(
@@ -215,17 +237,21 @@ class Trainer:
         self._bits_per_parameter = terms.parameters.bits_per_parameter
         step_count = min(self.limits.max_step_count, self.recipe.count_max_steps(len(self.indices)))
         # Privacy comes first. The self-check shrinks a delta that exceeds the calibrated limits.
-        required_step_count = count_required_steps(self.runner.task, self.recipe.batch_size)
-        if self.recipe.is_preconditioned and 1 < required_step_count < step_count:
-            required_step_count += 1  # Its equal batches can be smaller than `batch_size`.
+        task, batch_size = self.runner.task, self.recipe.batch_size
+        required_step_count = count_required_steps(task, batch_size)
         step_count = max(step_count, required_step_count)
-        require_calibrated_steps(required_step_count, self.limits.max_step_count)
+        indices = self.indices[: step_count * batch_size]
+        if self.recipe.is_preconditioned:  # Its equal batches can be smaller than `batch_size`.
+            batches = np.array_split(indices, math.ceil(len(indices) / batch_size))
+            read_counts = np.cumsum(list(map(len, batches)))
+            short_count = int(read_counts.searchsorted(get_min_example_count(task)))
+            required_step_count = max(required_step_count, min(short_count + 1, step_count))
         self.session = start_recipe_session(
             self.runner,
             self.recipe,
             head.weights,
             self.dataset,
-            self.indices[: step_count * self.recipe.batch_size],
+            indices,
             seed=int(self._random_generator.integers(1 << 62)),
             metric=self.metric,
         )

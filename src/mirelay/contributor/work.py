@@ -9,11 +9,10 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.network import Parameters, RecipeRecord
 from mirelay.protocol.records import Turn
 from mirelay.protocol.steering import Steering
-from mirelay.tasks.task import MinimumTurnTask, Task, TaskError
+from mirelay.tasks.task import MinimumTurnTask, Task
 
 MIN_EXAMPLE_COUNT = 100
 REQUIRED_STEP_MARGIN = 1.5  # A turn that misses its required steps cannot submit.
-_MAX_REQUIRED_STEP_RATIO = 3  # The self-check shrinks a delta to no less than a quarter.
 
 
 class InsufficientDataError(ValueError):
@@ -43,19 +42,8 @@ def get_min_example_count(task: Task) -> int:
 
 
 def count_required_steps(task: Task, batch_size: int) -> int:
-    """Return the steps in which a turn reads the minimum that `task` sets for privacy."""
-    example_count = task.min_example_count if isinstance(task, MinimumTurnTask) else 1
-    return max(math.ceil(example_count / batch_size), 1)
-
-
-def require_calibrated_steps(required_step_count: int, max_step_count: int) -> None:
-    """Raise `TaskError` if every turn of `required_step_count` could fail its self-check."""
-    if required_step_count > _MAX_REQUIRED_STEP_RATIO * max_step_count:
-        raise TaskError(
-            f"the task's min_example_count needs {required_step_count} steps, but the network's "
-            f"limits are calibrated for at most {max_step_count}; the operator must calibrate it "
-            "with a higher step_count"
-        )
+    """Return the steps in which a turn reads the minimum of examples."""
+    return math.ceil(get_min_example_count(task) / batch_size)
 
 
 async def fetch_terms(

@@ -18,6 +18,7 @@ from mirelay.cli.network.options import (
 )
 from mirelay.cli.restore_text import print_restore
 from mirelay.operator.administration import Operator
+from mirelay.operator.configuration.minimum_turn import fit_earlier_timeout
 from mirelay.protocol.rules_versions import MAX_RULES_VERSION
 
 
@@ -63,10 +64,18 @@ async def change_parameters(
 async def activate_rules(operator: Operator, exempt_members: tuple[str, ...]) -> Output:
     """Switch to this release's rules, once every replica and validator runs it. This is final."""
     async with operator.connect() as client:
-        if (await client.get_status()).rules_version == MAX_RULES_VERSION:
-            return None, [f"Rules version {MAX_RULES_VERSION} is already active."]
+        status, record = await client.get_status(), await client.get_recipe(None)
+    if status.rules_version == MAX_RULES_VERSION:
+        return None, [f"Rules version {MAX_RULES_VERSION} is already active."]
     receipt = await operator.activate_rules(exempt_members)
-    return describe_receipt(f"Activated rules version {MAX_RULES_VERSION}", receipt)
+    result, lines = describe_receipt(f"Activated rules version {MAX_RULES_VERSION}", receipt)
+    parameters = await operator.fetch_parameters()
+    if (fitted := fit_earlier_timeout(parameters, record)) != parameters:
+        change = await operator.change_parameters(
+            {"turn_timeout_ms": fitted.turn_timeout_ms}, "Each turn must read 100 examples."
+        )
+        lines = [*lines, *describe_change(change)[1]]
+    return result, lines
 
 
 @create_operator_command("exclude")

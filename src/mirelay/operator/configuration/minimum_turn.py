@@ -1,15 +1,20 @@
-"""Keeps the steps for the task's `min_example_count` within `turn_timeout_ms`."""
+"""Keeps the steps for a turn's minimum of examples within `turn_timeout_ms`."""
 
+import math
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 
+from mirelay.contributor.work import MIN_EXAMPLE_COUNT, REQUIRED_STEP_MARGIN
 from mirelay.operator.configuration.specification import NetworkSpecification
 from mirelay.protocol.config_files import ConfigError
-from mirelay.protocol.network import Parameters
+from mirelay.protocol.network import Parameters, RecipeRecord
 from mirelay.protocol.types import Message, Natural
 from mirelay.storage.files import write_file_atomically
+from mirelay.tasks.task import TrainingRecipe
+from mirelay.tasks.training.recipe import decode_recipe
+from mirelay.validation.public_limits import decode_limits
 
 MINIMUM_TURN_FILE = "minimum-turn.json"
 _SLOW_MACHINE_RATIO = 4  # The default timeout admits steps this much slower than the operator's.
@@ -26,6 +31,21 @@ def extend_turn_timeout(parameters: Parameters, minimum_turn_ms: int) -> Paramet
     return msgspec.structs.replace(parameters, turn_timeout_ms=timeout_ms)
 
 
+def fit_earlier_timeout(parameters: Parameters, record: RecipeRecord) -> Parameters:
+    """Extend the timeout of a network from before `MIN_EXAMPLE_COUNT` applied to each turn.
+
+    The operator's machine runs the calibrated steps in `turn_duration_ms`. The timeout stays if a
+    machine of half that speed can reach the minimum.
+    """
+    recipe = decode_recipe(record.recipe_json) if record.recipe_json else TrainingRecipe()
+    step_ms = parameters.turn_duration_ms / decode_limits(record.calibration_json).step_count
+    further_step_count = math.ceil(MIN_EXAMPLE_COUNT / recipe.batch_size) - 1
+    minimum_turn_ms = math.ceil(REQUIRED_STEP_MARGIN * further_step_count * step_ms)
+    if 2 * minimum_turn_ms <= parameters.turn_timeout_ms:
+        return parameters
+    return extend_turn_timeout(parameters, minimum_turn_ms)
+
+
 def fit_default_timeout(
     specification: NetworkSpecification, parameters: Parameters, minimum_turn_ms: int
 ) -> Parameters:
@@ -40,7 +60,7 @@ def check_minimum_turn(parameters: Parameters, minimum_turn_ms: int) -> None:
     if minimum_turn_ms > parameters.turn_timeout_ms:
         raise ConfigError(
             f"No turn can start: the operator's machine reserves {minimum_turn_ms} ms for the "
-            "task's min_example_count, which exceeds "
+            "minimum of examples (100, or the task's min_example_count), which exceeds "
             f"turn_timeout_ms={parameters.turn_timeout_ms}. Machines that are up to "
             f"{_SLOW_MACHINE_RATIO} times slower need turn_timeout_ms="
             f"{extend_turn_timeout(parameters, minimum_turn_ms).turn_timeout_ms}."
@@ -48,7 +68,7 @@ def check_minimum_turn(parameters: Parameters, minimum_turn_ms: int) -> None:
 
 
 def save_minimum_turn_ms(directory: Path, minimum_turn_ms: int) -> None:
-    """A task without a minimum needs no file."""
+    """A minimum of one step needs no file."""
     path = directory / MINIMUM_TURN_FILE
     if minimum_turn_ms or path.exists():
         write_file_atomically(path, msgspec.json.encode(_MinimumTurn(duration_ms=minimum_turn_ms)))

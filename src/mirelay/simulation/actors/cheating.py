@@ -67,7 +67,7 @@ class StrategyContributor(ActorContributor):
         if strategy.has_real_training or strategy.category in _TRAINING_CATEGORIES:
             parent = self._recent_versions[-1]
             self._early_weights = parent, await self._run_strategy(budget.duration_ms)
-        return dataclasses.replace(budget, max_step_count=1)
+        return dataclasses.replace(budget, max_step_count=1, required_step_count=1)
 
     async def run_step(self) -> None:
         pass

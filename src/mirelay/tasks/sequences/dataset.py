@@ -1,6 +1,6 @@
 """A dataset of tokenized examples, and its pack, which is one safetensors file."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 import numpy as np
@@ -10,6 +10,7 @@ from blake3 import blake3
 from torch.nn.utils.rnn import pad_sequence
 
 from mirelay.tasks.data.packs import read_pack_tensors
+from mirelay.tasks.sequences.comparison import SequenceComparison
 from mirelay.tasks.sequences.examples import Example
 from mirelay.tasks.task import Batch, ExampleIds, Indices
 
@@ -19,10 +20,13 @@ _PACK_METADATA = {"mirelay_sequences_format_version": "1"}
 class SequenceDataset:
     """Examples in the order of their hashes, so that no path or line order affects it."""
 
-    def __init__(self, examples: Iterable[Example]) -> None:
+    def __init__(self, examples: Iterable[Example], decode: Callable[[list[int]], str]) -> None:
         examples_by_hash = {example.compute_hash(): example for example in examples}
         hashes = sorted(examples_by_hash)
         self._examples = [examples_by_hash[digest] for digest in hashes]
+        indices = {digest: index for index, digest in enumerate(hashes)}
+        self._file_order = np.array([indices[digest] for digest in examples_by_hash], np.int64)
+        self._decode = decode
         self._fingerprint = blake3(b"".join(hashes)).hexdigest()
         self._ids = np.frombuffer(b"".join(digest[:8] for digest in hashes), "<u8")
 
@@ -43,6 +47,10 @@ class SequenceDataset:
     def get_example_ids(self) -> ExampleIds:
         return self._ids
 
+    def create_comparison(self) -> SequenceComparison:
+        examples = [self._examples[index] for index in self._file_order]
+        return SequenceComparison(examples, self._file_order, self._decode)
+
     def write_pack(self, path: Path) -> None:
         fields = map(np.concatenate, zip(*self._examples, strict=True))
         tensors = dict(zip(Example._fields, fields, strict=True))
@@ -50,6 +58,7 @@ class SequenceDataset:
         safetensors.numpy.save_file(tensors | {"lengths": lengths}, path, _PACK_METADATA)
 
 
-def read_pack(path: Path, kind: str) -> SequenceDataset:
+def read_pack(path: Path, kind: str, decode: Callable[[list[int]], str]) -> SequenceDataset:
     lengths, *fields = read_pack_tensors(path, kind, _PACK_METADATA, "lengths", *Example._fields)
-    return SequenceDataset(map(Example, *map(np.split, fields, lengths.cumsum(axis=0)[:-1].T)))
+    examples = map(Example, *map(np.split, fields, lengths.cumsum(axis=0)[:-1].T))
+    return SequenceDataset(examples, decode)

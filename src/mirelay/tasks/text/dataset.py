@@ -13,10 +13,14 @@ from numpy.typing import NDArray
 from mirelay.tasks.data.packs import read_pack_tensors
 from mirelay.tasks.task import Batch, ExampleIds, Indices, TaskError
 from mirelay.tasks.text.files import MAX_TEXT_BYTES, TEXT_SUFFIXES, scan_text_files
+from mirelay.tasks.text.formats import TextFormat, is_format_at_least
+from mirelay.tasks.text.passages import PassageIndex, pack_signatures, unpack_signatures
+from mirelay.tasks.text.personal_data import remove_personal_data
 
 Sequences: TypeAlias = NDArray[np.uint8]  # Shape (examples, sequence_length).
 
 _PACK_METADATA = {"mirelay_text_format_version": "1"}
+_WINDOW_LENGTH, _MAX_HASH_COUNT = 32, 8
 
 
 class TextDataset:
@@ -27,7 +31,9 @@ class TextDataset:
     ) -> None:
         digests = (blake3(sequence.data).digest(8) for sequence in sequences)
         ids = np.fromiter(digests, "S8", len(sequences)).view("<u8")
-        self._ids, first_indices = np.unique(ids, return_index=True)
+        self._ids, first_indices, self._text_order = np.unique(
+            ids, return_index=True, return_inverse=True
+        )
         self._sequences, self._sources = sequences[first_indices], sources[first_indices]
         self.file_stamps = None if file_stamps is None else file_stamps[first_indices]
 
@@ -43,6 +49,9 @@ class TextDataset:
     def get_example_ids(self) -> ExampleIds:
         return self._ids
 
+    def create_comparison(self) -> "_TextComparison":
+        return _TextComparison(self._sequences, self._text_order)
+
     def get_byte_sequences(self, indices: Indices) -> Sequences:
         return self._sequences[indices]
 
@@ -54,6 +63,24 @@ class TextDataset:
         safetensors.numpy.save_file(
             {"sequences": self._sequences, "sources": self._sources}, path, _PACK_METADATA
         )
+
+
+class _TextComparison:
+    """A `ComparableDataset`. `text_order` has the indices of `sequences` as the files have them."""
+
+    def __init__(self, sequences: Sequences, text_order: Indices) -> None:
+        passages = (sequences[index].tobytes() for index in text_order)
+        self._passages, self._text_order = PassageIndex(passages, _WINDOW_LENGTH), text_order
+        hash_count = min(max(sequences.shape[1] // _WINDOW_LENGTH, 2), _MAX_HASH_COUNT)
+        self._hashes = np.empty((len(sequences), hash_count), np.uint64)
+        self._hashes[text_order] = self._passages.compute_hashes(hash_count)
+
+    def read_signatures(self) -> NDArray[np.void]:
+        return pack_signatures(self._hashes)
+
+    def find_copies(self, signatures: NDArray[np.void]) -> Indices:
+        positions = self._passages.find_passages(unpack_signatures(signatures))
+        return np.unique(self._text_order[positions])
 
 
 def load_text(path: Path, sequence_length: int) -> TextDataset:
@@ -97,11 +124,12 @@ def _read_text_file(path: Path, max_bytes: int) -> bytes:
             raise TaskError(
                 f"with {path}, the text files exceed {MAX_TEXT_BYTES} bytes; select a subdirectory"
             )
-        return path.read_text(encoding="utf-8-sig").encode()
+        text = path.read_text(encoding="utf-8-sig")
     except FileNotFoundError:
         return b""  # It was removed after the scan.
     except (OSError, UnicodeDecodeError) as error:
         raise TaskError(f"cannot read {path} as UTF-8 text: {error}") from error
+    return (remove_personal_data(text) if is_format_at_least(TextFormat.PROSE) else text).encode()
 
 
 def _read_pack(path: Path, sequence_length: int) -> TextDataset:

@@ -31,7 +31,7 @@ EARLIER_FORMATS = sorted(TextFormat, reverse=True)[1:]
 class FormatScope:
     text_format: TextFormat
     has_filtered_text: bool = False  # If not, the scope's result is the same in every format.
-    has_found_secret: bool = False
+    has_skipped_text: bool = False  # If not, it is the same in every earlier format.
 
 
 _active_scope = ContextVar[FormatScope]("active_text_format")

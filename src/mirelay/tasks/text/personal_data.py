@@ -6,10 +6,11 @@ from itertools import pairwise
 
 import datafog_core
 
-from mirelay.tasks.text.formats import TextFormat, is_format_at_least
+from mirelay.tasks.text.formats import TextFormat, get_format_scope, is_format_at_least
 from mirelay.tasks.text.number_patterns import has_spelled_personal_data
 
 PERSONAL_DATA = "an email address, or a phone, card or account number"
+PARAGRAPH_SKIP_REASON = f"only the paragraphs that may contain {PERSONAL_DATA}"
 
 _MAX_PARAGRAPH_LENGTH = 2000
 _PERSONAL_TYPES = ("EMAIL", "PHONE", "CREDIT_CARD", "SSN")
@@ -30,7 +31,9 @@ _OTHER_NUMBER = re.compile(
 def has_personal_data(text: str) -> bool:
     """Return whether `text` may contain `PERSONAL_DATA`."""
     checks_spellings = is_format_at_least(TextFormat.PROSE)
-    return _has_format5_data(text) or (checks_spellings and has_spelled_personal_data(text))
+    is_found = _has_format5_data(text) or (checks_spellings and has_spelled_personal_data(text))
+    get_format_scope().has_skipped_text |= is_found
+    return is_found
 
 
 def _has_format5_data(text: str) -> bool:

@@ -112,7 +112,7 @@ def has_secret(text: str) -> bool:
     """Return whether `text` has a password, API token, private key, recovery phrase or voucher."""
     checks_prose = is_format_at_least(TextFormat.PROSE)
     is_found = _has_format5_secret(text) or (checks_prose and _has_prose_secret(text))
-    get_format_scope().has_found_secret |= is_found
+    get_format_scope().has_skipped_text |= is_found
     return is_found
 
 

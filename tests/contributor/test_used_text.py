@@ -1,0 +1,192 @@
+"""Used text stays used after an edit of its file, and after a change of the filters (F1742)."""
+
+import json
+import random
+import re
+import string
+import textwrap
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+import torch
+from blake3 import blake3
+
+from mirelay.contributor import trainer as trainer_module
+from mirelay.contributor.trainer import Trainer
+from mirelay.tasks.data.example_ids import list_example_ids
+from mirelay.tasks.registry import load_task
+from mirelay.tasks.text.files import scan_text_files
+from mirelay.tasks.text.formats import TextFormat, use_text_format
+from tests.tasks.sequence_models import create_conversation, write_records, write_tone
+from tests.tasks.test_chat import import_chat
+from tests.tasks.test_speech import import_speech
+
+
+def create_text(seed, paragraph_count=60, word_count=40):
+    generator = random.Random(seed)
+
+    def draw_word():
+        return "".join(generator.choices(string.ascii_lowercase, k=7))
+
+    paragraphs = (" ".join(draw_word() for _ in range(word_count)) for _ in range(paragraph_count))
+    return "\n\n".join(paragraphs)
+
+
+TEXT = create_text(0)
+EDITS = {
+    "line at the top": lambda text: f"Updated today.\n\n{text}",
+    "word in the middle": lambda text: f"{text[:5000]} 1 {text[5000:]}",
+    "deleted start": lambda text: text[37:],
+    "wrapped": lambda text: "\n\n".join(textwrap.fill(item, 30) for item in text.split("\n\n")),
+    "indented": lambda text: textwrap.indent(text, "> "),
+    "reordered": lambda text: "\n\n".join(reversed(text.split("\n\n"))),
+}
+
+
+class Contribution:
+    """The part of a contributor that selects unused examples."""
+
+    def __init__(self, name, task, directory, monkeypatch):
+        monkeypatch.setattr(trainer_module, "load_pinned_task", lambda *_: task)
+        monkeypatch.setattr(trainer_module, "ModelRunner", lambda task: SimpleNamespace(task=task))
+        monkeypatch.setattr(trainer_module, "get_min_example_count", lambda task: 0)
+        self.task, self.specification = task, SimpleNamespace(name=name, options_json="{}")
+        self.data, self.signatures_path = directory / "data", directory / "signatures"
+        self.data.mkdir()
+        self.used_ids = np.zeros(0, np.uint64)
+
+    def select_examples(self):
+        trainer = Trainer(self.specification, None, self.data)
+        copied_ids = trainer.pack_copied_ids(self.used_ids, self.used_ids[:0], self.signatures_path)
+        trainer.select_examples(self.used_ids, np.frombuffer(copied_ids, "<u8"))
+        return trainer.dataset, trainer.indices
+
+    def use_examples(self, count=None):
+        dataset, indices = self.select_examples()
+        self.used_ids = np.append(self.used_ids, list_example_ids(dataset)[indices[:count]])
+        return self.read_words(dataset, indices[:count])
+
+    def use_examples_as_release(self, text_format):
+        """Releases stored no signatures of text."""
+        with use_text_format(text_format):
+            self.used_ids = list_example_ids(self.task.load_dataset(self.data))
+
+    def count_unused(self):
+        return len(self.select_examples()[1])
+
+    def read_words(self, dataset, indices):
+        batches = (dataset.load_batch(np.array([index])) for index in indices)
+        if self.specification.name == "chat":
+            texts = [self.task._tokenizer.decode(item["tokens"][0].tolist()) for item in batches]
+        else:
+            texts = [
+                item.get("sequences", torch.zeros(0)).numpy().tobytes().decode() for item in batches
+            ]
+        return set(re.findall(r"\b[a-z]{7}\b", " ".join(texts)))
+
+
+@pytest.fixture(scope="module")
+def chat_task(tmp_path_factory):
+    return import_chat(tmp_path_factory.mktemp("chat"), max_length=512)[0].task
+
+
+@pytest.fixture
+def chat(chat_task, tmp_path, monkeypatch):
+    return Contribution("chat", chat_task, tmp_path, monkeypatch)
+
+
+@pytest.fixture(params=["chat", "next-byte"])
+def contribution(request, tmp_path, monkeypatch):
+    if request.param == "chat":
+        return request.getfixturevalue("chat")
+    return Contribution("next-byte", load_task("next-byte", {}), tmp_path, monkeypatch)
+
+
+@pytest.mark.parametrize("name", ["notes.md", "notes-2.md"])
+@pytest.mark.parametrize("edit", EDITS)
+def test_edited_text_stays_used(contribution, edit, name):
+    (contribution.data / "notes.md").write_text(TEXT)
+    used_words = contribution.use_examples()
+    (contribution.data / name).write_text(EDITS[edit](TEXT))
+    for _ in range(2):  # As after a restart.
+        # A new boundary between paragraphs can interrupt a window.
+        limit = len(used_words) // 20 if edit == "reordered" else 0
+        assert len(used_words & contribution.read_words(*contribution.select_examples())) <= limit
+
+
+def test_partly_used_text_keeps_its_unused_parts(contribution):
+    (path := contribution.data / "notes.md").write_text(TEXT)
+    used_words = contribution.use_examples(30)
+    unused_count = contribution.count_unused()
+    path.write_text(f"Updated today.\n\n{TEXT}")
+    assert contribution.count_unused() >= unused_count - 2 * 30
+    assert used_words.isdisjoint(contribution.use_examples())
+
+
+def test_new_text_in_a_used_file_is_usable(contribution):
+    (path := contribution.data / "notes.md").write_text(TEXT)
+    contribution.use_examples()
+    path.write_text(f"{create_text(1)}\n\n{TEXT}")
+    assert len(contribution.use_examples() & set(create_text(1).split())) > 0.85 * 60 * 40
+
+
+def test_text_stays_used_if_the_new_filter_removes_a_paragraph(contribution):
+    """F1763"""
+    (contribution.data / "notes.md").write_text(f"Call 415 - 555 - 0112.\n\n{TEXT}")
+    contribution.use_examples_as_release(TextFormat.CREDENTIALS)
+    assert [contribution.count_unused() for _ in range(2)] == [0, 0]
+
+
+@pytest.mark.parametrize("name", ["chats.jsonl", "later.jsonl"])
+def test_continued_or_edited_conversation_stays_used(chat, name):
+    reply = create_text(1, 1, 12)
+    conversations = [("Hi", "Yes"), ("Tell me", reply)]
+    write_records(
+        chat.data / "chats.jsonl", *(create_conversation(*item) for item in conversations)
+    )
+    chat.use_examples()
+    conversations = [("Hi", "Yes", "Thanks", "Bye"), ("Tell me, please", reply), ("Hello", "Yes")]
+    write_records(chat.data / name, *(create_conversation(*item) for item in conversations))
+    dataset, indices = chat.select_examples()
+    tokens = dataset.load_batch(indices)["tokens"]
+    assert ["Hello" in chat.task._tokenizer.decode(row.tolist()) for row in tokens] == [True]
+
+
+def test_recording_with_a_corrected_transcript_stays_used(tmp_path, monkeypatch):
+    task = import_speech(tmp_path, language="German")[0].task
+    (directory := tmp_path / "contributor").mkdir()
+    speech = Contribution("speech", task, directory, monkeypatch)
+    (path := write_tone(speech.data / "a.wav").with_suffix(".txt")).write_text("Ja")
+    speech.use_examples()
+    path.write_text("Ja!")
+    write_tone(speech.data / "b.wav", 880).with_suffix(".txt").write_text("Ja")
+    assert speech.count_unused() == 1
+
+
+class UnidentifiedDataset:
+    def __init__(self, directory):
+        paths = [directory / file.path.decode() for file in scan_text_files(directory).files]
+        self._lines = [line for path in paths for line in path.read_text().splitlines()]
+
+    def __len__(self):
+        return len(self._lines)
+
+    def load_batch(self, indices):
+        return {"tokens": torch.tensor([list(self._lines[index].encode()) for index in indices])}
+
+    def compute_fingerprint(self):
+        return blake3(json.dumps(self._lines).encode()).hexdigest()
+
+
+def test_custom_task_without_ids_keeps_its_used_examples(tmp_path, monkeypatch):
+    """F1763"""
+    task = SimpleNamespace(load_dataset=UnidentifiedDataset)
+    custom = Contribution("custom", task, tmp_path, monkeypatch)
+    (custom.data / "a.txt").write_text("Password: Tr0ub4dor-3xample")
+    (custom.data / "b.txt").write_text("First\nSecond\nThird")
+    custom.use_examples_as_release(TextFormat.WRAPPED_KEYS)
+    custom.used_ids = custom.used_ids[:3]
+    assert custom.count_unused() == 1
+    (custom.data / "a.txt").unlink()
+    assert custom.count_unused() == 1
