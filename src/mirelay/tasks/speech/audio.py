@@ -11,6 +11,8 @@ from numpy.typing import NDArray
 
 from mirelay.tasks.pretrained.extras import import_extra
 from mirelay.tasks.sequences.examples import UnusableError
+from mirelay.tasks.speech.truncation import is_truncated
+from mirelay.tasks.text.formats import TextFormat, is_format_at_least
 
 SAMPLE_RATE = 16_000
 SAMPLE_SCALE = 1 << 15
@@ -32,6 +34,11 @@ def decode_audio(path: Path, max_seconds: int = 30) -> NDArray[np.int16]:
                 sample_count += frame.samples
                 if sample_count > max_seconds * SAMPLE_RATE:
                     raise UnusableError(f"longer than {max_seconds} s")
+            missing_s = (container.duration or 0) / av.time_base - sample_count / SAMPLE_RATE
+            if is_truncated(file, container.format.name, missing_s) and is_format_at_least(
+                TextFormat.PROSE
+            ):
+                raise UnusableError("its end is missing, as after an interrupted copy")
     except (av.FFmpegError, ValueError) as error:
         raise UnusableError("damaged, or not a supported audio format") from error
     if not any(chunk.any() for chunk in chunks):

@@ -1,6 +1,7 @@
 """Parses tables that list recordings with their transcripts."""
 
 import csv
+import difflib
 import io
 from collections.abc import Iterator
 from pathlib import Path
@@ -14,10 +15,12 @@ from mirelay.tasks.sequences.examples import (
     normalize_record,
     read_text,
 )
+from mirelay.tasks.text.formats import TextFormat, is_format_at_least
 
 _PATH_KEYS = ("file_name", "file name", "filename", "path", "audio_filepath", "audio", "file")
 _TEXT_KEYS = ("transcription", "transcript", "sentence", "text")
 _MAX_PREAMBLE_LINE_COUNT = 16  # Spreadsheets put titles or `sep=;` above the header.
+_MIN_KEPT_LETTER_SHARE = 0.8
 _EXCESS_KEY = "\0"  # Of the cells that have no column.
 
 
@@ -95,5 +98,24 @@ def _iterate_ljspeech_rows(text: str) -> Iterator[tuple[int, dict[str, str]]]:
         raise UnusableError(
             "has several text columns; add a header with file_name and transcription"
         )
+    repeated_count = sum(len(cells) == 3 and _has_repeated_text(cells) for cells in rows.values())
+    has_third_column = 2 * repeated_count >= len(is_repeated)
     for line_number, cells in rows.items():
-        yield line_number, {"file_name": "".join(cells[:1]), "text": "".join(cells[1:][-1:])}
+        row = {"file_name": "".join(cells[:1]), "text": "".join(cells[1:][-1:])}
+        is_spelled_out = has_third_column and len(cells) == 3 and _is_spelled_out(*cells[1:])
+        if not (is_spelled_out or _has_repeated_text(cells)) and is_format_at_least(
+            TextFormat.PROSE
+        ):
+            row[_EXCESS_KEY] = "".join(cells[2:])
+        yield line_number, row
+
+
+def _has_repeated_text(cells: list[str]) -> bool:
+    return len({cell.strip() for cell in cells[1:]}) <= 1
+
+
+def _is_spelled_out(text: str, spelled_text: str) -> bool:
+    """Return whether `spelled_text` keeps most letters of `text`, unlike a note."""
+    letters, spelled = ("".join(filter(str.isalpha, item.lower())) for item in (text, spelled_text))
+    blocks = difflib.SequenceMatcher(None, letters, spelled, autojunk=False).get_matching_blocks()
+    return sum(block.size for block in blocks) >= _MIN_KEPT_LETTER_SHARE * len(letters)
