@@ -20,6 +20,7 @@ from mirelay.cli.sessions import Session, create_limits
 from mirelay.client.concurrency import run_until_first_exit
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
+from mirelay.client.proxies import use_system_proxies
 from mirelay.contributor.battery import CHECK_INTERVAL_S, is_on_battery
 from mirelay.contributor.data_stamps import read_data_stamps
 from mirelay.contributor.host import Contributor
@@ -57,6 +58,10 @@ class ServiceProcess:
 
     def run_once(self) -> None:
         """Take a turn or, if that is impossible, wait until another attempt may succeed."""
+        with use_system_proxies():  # The root command read them before the stored environment.
+            self._attempt_turn()
+
+    def _attempt_turn(self) -> None:
         try:
             with report_expected_errors():
                 self._task = run_command(self._fetch_task(), is_final=False)
@@ -70,6 +75,11 @@ class ServiceProcess:
                 run_command(self._wait_for_remedy(error.message))
 
     async def _fetch_task(self) -> TaskSpecification:
+        try:
+            async with self._directory.create_client() as client:
+                return (await client.get_genesis()).task
+        except NetworkUnavailableError as error:
+            _logger.warning("Waiting for the network: %s", error)
         async with self._directory.create_client(timeout_s=math.inf) as client:
             return (await client.get_genesis()).task
 

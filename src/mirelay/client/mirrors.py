@@ -1,8 +1,10 @@
 """Anonymous downloads from untrusted HTTP servers (journal/mirrors.md)."""
 
 import asyncio
+import functools
 import logging
 import os
+import ssl
 import tempfile
 import time
 from collections.abc import Callable
@@ -49,11 +51,20 @@ def get_weights_key(version: Version) -> str:
 
 
 def create_mirror_session() -> aiohttp.ClientSession:
+    # aiohttp reads this variable on import, which is before the service restores its environment.
+    path = os.environ.get("SSL_CERT_FILE")
     return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(ssl=_create_tls_context(path) if path else True),
         timeout=aiohttp.ClientTimeout(),
         auto_decompress=False,
         skip_auto_headers=(hdrs.ACCEPT_ENCODING,),
     )
+
+
+@functools.cache
+def _create_tls_context(certificate_path: str) -> ssl.SSLContext:
+    """OpenSSL reads `certificate_path` from the environment."""
+    return ssl.create_default_context()
 
 
 async def append_from_url(
