@@ -22,7 +22,7 @@ These parts of an ordinary turn depend on other examples, and would have voided 
 |---|---|
 | Opacus | My first choice. Its wheel installs top-level packages named `benchmarks` and `examples`, which shadowed the project's. |
 | dp-accounting | It pins `attrs` and `typing-extensions` below the installed versions. |
-| **OpenDP** | 152 MB, so it is an extra. For epsilon 8 it gives a deviation of 0.638, and a test compares that with the exact bound. |
+| **OpenDP** | 152 MB, so it is an extra. For epsilon 8 it gives a deviation of 1.276 ([0.638 until F1743](bugs/F1743-untrue-epsilon.md), as in the measurements below), and a test compares that with the exact bound. |
 
 ## Cost
 

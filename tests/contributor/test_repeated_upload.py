@@ -13,6 +13,7 @@ from tests.contributor.test_core import RESULT, Device
 def test_two_uploads_differ_by_no_step_or_by_the_minimum():
     device = Device(max_step_count=10, required_step_count=4)
     device.results |= {effects.EncodeResult: RESULT, effects.UploadResult: None}
+    device.results[effects.CheckResult] = RESULT
     device.follow_version(0, SlotState.PREPARE)
     first_step_count = len(device.step_versions)
     device.follow_version(1, SlotState.PREPARE)

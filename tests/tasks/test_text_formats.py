@@ -8,7 +8,9 @@ from blake3 import blake3
 
 from mirelay.operator.secret_data.secret_check import stage_committed_secret
 from mirelay.protocol.config_files import ConfigError
+from mirelay.tasks.data.selection import DataSelection, Exclusion, Review
 from mirelay.tasks.registry import load_task
+from mirelay.tasks.task import TaskError
 from mirelay.tasks.text.files import scan_text_files
 from mirelay.tasks.text.formats import TextFormat, use_text_format
 from mirelay.validator.secret_data import load_secret_data
@@ -77,3 +79,14 @@ def test_chat_keeps_the_hash_of_its_source_file(tmp_path):
         dataset = task.load_dataset(source)
     assert len(dataset) == len(records) > len(task.load_dataset(source))
     require_committed_hash(task, source, tmp_path, dataset.compute_fingerprint())
+
+
+def test_exclusion_survives_a_removed_paragraph(tmp_path):
+    task = import_chat(tmp_path, max_length=128)[0].task
+    text = " ".join(f"Line {number} is private." for number in range(40))
+    (path := tmp_path / "notes.txt").write_text(f"Call 415 - 555 - 0112.\n\n{text}")
+    with use_text_format(TextFormat.CREDENTIALS):
+        excluded_id = task.load_dataset(path).get_example_ids()[:1].tobytes()
+    selection = DataSelection(review=Review((Exclusion(b"other.txt", frozenset([excluded_id])),)))
+    with selection.activate(), pytest.raises(TaskError, match="no usable example"):
+        task.load_dataset(path)

@@ -7,7 +7,7 @@ import click
 
 from mirelay.cli.common import print_result, run_command
 from mirelay.cli.terminal import end_on_interrupt
-from mirelay.cli.work_options import add_turn_options, add_work_options
+from mirelay.cli.work_options import add_turn_options, add_work_options, privacy_option
 from mirelay.contributor.state import StateDirectory
 
 
@@ -45,12 +45,14 @@ def check(
 
 @click.command()
 @click.option("--once", is_flag=True, help="Stop after the verdict of one turn.")
+@privacy_option
 @add_turn_options
 @add_work_options
 @end_on_interrupt()
 def contribute(
     data: Path,
     once: bool,
+    accept_weaker_privacy: bool,
     allow_battery: bool,
     max_deposit: int | None,
     include: tuple[str, ...],
@@ -70,7 +72,9 @@ def contribute(
     from mirelay.cli.sessions import Session, create_limits
 
     with directory.lock_device() as device:
-        Session(device, data, task, create_limits(**limits)).run_contribution(
+        session = Session(device, data, task, create_limits(**limits))
+        session.accepts_weaker_privacy = accept_weaker_privacy
+        session.run_contribution(
             1 if once else None,
             max_deposit,
             lambda task: confirm_selection(

@@ -38,6 +38,7 @@ def list_privacy_notices(task_name: str, recipe_json: str | None = None) -> list
     if epsilon := json.loads(recipe_json or "{}").get("epsilon"):
         notices.append(
             f"Unlike that test, this network now adds noise (epsilon {epsilon:g}), which limits "
-            "what a turn reveals about any one example. The operator can turn that off."
+            "what a turn reveals about any one example. If the operator weakens that, this "
+            "machine stops until you agree."
         )
     return notices

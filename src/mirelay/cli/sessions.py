@@ -30,6 +30,11 @@ from mirelay.contributor.data_check import require_unused_examples
 from mirelay.contributor.decision_contents import refresh_selection
 from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.host import Contributor, NoPendingTurnError
+from mirelay.contributor.privacy_terms import (
+    is_notice_current,
+    record_notice,
+    require_shown_guarantee,
+)
 from mirelay.contributor.requirements import (
     BYTES_PER_UNIT,
     Limits,
@@ -52,6 +57,7 @@ from mirelay.protocol.network import TaskSpecification
 from mirelay.protocol.records import TurnState
 from mirelay.tasks.compute.heap import use_single_arena
 from mirelay.tasks.photos.cache import remove_obsolete_caches
+from mirelay.tasks.pretrained.extras import require_network_extras
 from mirelay.tasks.task import TaskError
 
 _CONFIRMATION_TIMEOUT_S = 1.5
@@ -69,6 +75,8 @@ def create_limits(
 
 class Session:
     """Call a `verify_` method, then `prepare_data`, and then the work."""
+
+    accepts_weaker_privacy = False
 
     def __init__(self, device: Device, data: Path, task: str | None, limits: Limits) -> None:
         use_single_arena()  # Verification and indexing start threads before the worker exists.
@@ -160,15 +168,23 @@ class Session:
                 await require_resources(client, self._device.directory)
                 await UsedExamples(self._device.directory).update_from_lineage(client)
             click.echo(f"Each turn locks a deposit of {deposit} credits.", err=True)
-            if not account.turn_ids:
-                click.echo("Before your first turn (Ctrl-C stops):", err=True)
-                task_name, record = (
-                    (await client.get_genesis()).task.name,
-                    await client.get_recipe(None),
-                )
-                for paragraph in list_privacy_notices(task_name, record.recipe_json):
-                    click.echo(wrap_text(paragraph, "- ", "  "), err=True)
+            if not self._has_pending_turn:  # Otherwise `Contributor` checks that turn's own recipe.
+                await self._check_recipe(client, is_first_turn=not account.turn_ids)
             return await self._verify_limits(client)
+
+    async def _check_recipe(self, client: NetworkClient, *, is_first_turn: bool) -> None:
+        """Require its libraries and its guarantee, and show the privacy notice if that is new."""
+        task_name, record = (await client.get_genesis()).task.name, await client.get_recipe(None)
+        directory = self._device.directory
+        require_network_extras(task_name, record.epsilon)
+        if not self.accepts_weaker_privacy:
+            require_shown_guarantee(directory, record)
+        if is_first_turn or not is_notice_current(directory, record):
+            ordinal = "first" if is_first_turn else "next"
+            click.echo(f"Before your {ordinal} turn (Ctrl-C stops):", err=True)
+            for paragraph in list_privacy_notices(task_name, record.recipe_json):
+                click.echo(wrap_text(paragraph, "- ", "  "), err=True)
+            record_notice(directory, record)
 
     def prepare_data(self, task: TaskSpecification, min_photo_count: int = 0) -> None:
         """Index photos before the wait in the queue, because that can take longer than a call."""

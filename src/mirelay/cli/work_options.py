@@ -96,3 +96,10 @@ def add_turn_options(command: _Command) -> _Command:
     # suits a machine whose battery outlasts a turn (journal/contributor-experience.md).
     description = "Also take turns on battery power."
     return click.option("--allow-battery", is_flag=True, help=description)(command)
+
+
+privacy_option = click.option(
+    "--accept-weaker-privacy",
+    is_flag=True,
+    help="Agree to the current recipe, although the operator has raised or removed epsilon.",
+)

@@ -23,12 +23,13 @@ from mirelay.contributor.core import ContributorCore
 from mirelay.contributor.effect_runner import EffectRunner
 from mirelay.contributor.pacing import TurnBudget
 from mirelay.contributor.pay_forecast import round_example_count
+from mirelay.contributor.privacy_terms import require_shown_guarantee
 from mirelay.contributor.selections import read_decision_stamps
 from mirelay.contributor.state import Device
 from mirelay.contributor.submission import EncodedTurn, load_encoded_turn, save_encoded_turn
 from mirelay.contributor.tickets import agree_to_deposit, can_cover_deposit, join_queue
 from mirelay.contributor.turn_machine import StopMode
-from mirelay.contributor.work import WorkOptions
+from mirelay.contributor.work import TurnTerms, WorkOptions
 from mirelay.contributor.worker import Worker
 from mirelay.protocol.api import Presence, PresenceReply, QueueState, compute_late_reply_ms
 from mirelay.protocol.commands import SubmitTurn, WithdrawalCause, WithdrawTurn
@@ -146,6 +147,11 @@ class Contributor(Worker):
         has_session = self.has_trainer and self.trainer.has_session
         await self.head_tracker.obtain_version(version, has_session=has_session)
 
+    async def fetch_terms(self, turn: Turn | None = None) -> TurnTerms:
+        terms = await super().fetch_terms(turn)
+        await asyncio.to_thread(require_shown_guarantee, self.device.directory, terms.recipe)
+        return terms
+
     async def start_session(self, turn: Turn) -> TurnBudget:
         self._saved_hash = None
         await self.refresh_dataset(ignores_new_files=True)  # Indexing could outlast the turn.
@@ -204,6 +210,9 @@ class Contributor(Worker):
             def record_progress(stored_bytes: int) -> None:
                 self.upload_progress = stored_bytes, len(segment)
 
+            if (await self.client.get_recipe(turn.recipe_revision)).epsilon is not None:
+                # The replica sees the delta, whatever becomes of the turn.
+                await self.run_computation(lambda: self.used_examples.add_ids(result.example_ids))
             for segment in result.segments:
                 await upload_segment(
                     self.client,
@@ -349,7 +358,7 @@ class Contributor(Worker):
             if attempt_index == 1:
                 _logger.warning(
                     "This machine or the disk of DATA is too slow for a turn. Of %.1f s, it needs "
-                    "%.1f s to scan DATA and run the %d steps that the task requires. It keeps its "
+                    "%.1f s to scan DATA and run the %d steps that a turn requires. It keeps its "
                     "ticket until a later measurement fits. Run `mirelay check`.",
                     parameters.turn_timeout_ms / 1000,
                     budget.startup_ms / 1000,

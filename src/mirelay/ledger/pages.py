@@ -37,6 +37,7 @@ def create_network_page(state: LedgerState, ca_pem: str) -> pages.NetworkPage:
         enrollment=state.enrollment,
         enrollment_revision=state.enrollment_revision if state.rules_version >= 5 else None,
         sponsored_deposit_count=count_remaining_deposits(state),
+        is_private=state.recipe_history[-1].epsilon is not None,
         pay=_summarize_pay(state),
         revert_count=len(state.reverts),
         reverts=tuple(reversed(state.reverts[-pages.ROWS_PER_PAGE :])),

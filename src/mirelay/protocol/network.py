@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from enum import StrEnum
 from typing import Annotated
 
-from msgspec import UNSET, Meta, UnsetType
+from msgspec import UNSET, DecodeError, Meta, Struct, UnsetType, json
 
 from mirelay.protocol.steering import Steering
 from mirelay.protocol.types import BlobReference, Hash, Message, Natural, Positive, PublicKey
@@ -124,11 +124,23 @@ class TaskSpecification(Message, frozen=True):
         return RecipeRecord(self.recipe_json, self.calibration_json)
 
 
+class _PrivacySettings(Struct):
+    epsilon: float | None = None
+
+
 class RecipeRecord(Message, frozen=True):
     """How turns are trained and judged. Revision 0 is part of the `TaskSpecification`."""
 
     recipe_json: str | None  # None selects the task's own optimizer, as in format 1.
     calibration_json: str
+
+    @property
+    def epsilon(self) -> float | None:
+        """None also for an invalid recipe, which the ledger stores as opaque text."""
+        try:
+            return json.decode(self.recipe_json or "{}", type=_PrivacySettings).epsilon
+        except DecodeError:
+            return None
 
 
 class HubFile(Message, frozen=True):

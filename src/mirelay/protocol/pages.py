@@ -44,6 +44,7 @@ class NetworkPage(Message, frozen=True):
     enrollment: Enrollment = Enrollment()
     sponsored_deposit_count: int = 0  # That remain.
     enrollment_revision: int | None = None  # None before rules 5.
+    is_private: bool = False  # Whether the recipe has `epsilon`.
 
 
 class TurnPage(Message, frozen=True):

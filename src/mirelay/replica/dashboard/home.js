@@ -90,7 +90,7 @@ function createTerms({ pay, enrollment }, { parameters }, wait) {
   return [createTable([], rows), createElement("p", {}, risk), createNote(`${describePay(pay)} The operator sets a credit's value.`)];
 }
 
-function formatInstallCommand({ task_name, task_options_json, enrollment: { install_source } }) {
+function formatInstallCommand({ task_name, task_options_json, is_private, enrollment: { install_source } }) {
   const { backbone, lora_rank } = TASK_DESCRIPTIONS.has(task_name) ? JSON.parse(task_options_json) : {};
   const requirements = {
     heic: PHOTO_TASKS.includes(task_name),
@@ -98,6 +98,7 @@ function formatInstallCommand({ task_name, task_options_json, enrollment: { inst
     transformers: backbone?.library === "transformers",
     speech: task_name === "speech",
     peft: lora_rank > 0,
+    privacy: is_private,
   };
   const extras = Object.keys(requirements).filter((name) => requirements[name]);
   const suffix = extras.length ? `[${extras}]` : "";

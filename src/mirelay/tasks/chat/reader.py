@@ -1,5 +1,6 @@
 """Reads conversations and plain text. Importing this module does not import torch."""
 
+import re
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -12,6 +13,7 @@ from mirelay.tasks.chat.conversations import (
     parse_content,
     parse_conversation,
 )
+from mirelay.tasks.data.selection import get_active_review
 from mirelay.tasks.photos.decoding import SkipReason
 from mirelay.tasks.pretrained.extras import require_extras
 from mirelay.tasks.sequences.examples import (
@@ -24,10 +26,21 @@ from mirelay.tasks.sequences.examples import (
     read_text,
 )
 from mirelay.tasks.sequences.options import CHAT_SUFFIXES, ChatOptions
-from mirelay.tasks.text.personal_data import PERSONAL_DATA, has_personal_data, remove_personal_data
+from mirelay.tasks.sequences.processor import read_chat_template
+from mirelay.tasks.text.formats import TextFormat, is_format_at_least, use_text_format
+from mirelay.tasks.text.personal_data import (
+    PARAGRAPH_SKIP_REASON,
+    PERSONAL_DATA,
+    has_personal_data,
+    remove_personal_data,
+)
 
 _TEXT_EXAMPLE_LENGTH = 128  # The 100 examples of a turn then need about 10,000 words.
 _MAX_KEPT_CONVERSATION_COUNT = 64
+# A template splits a message at such a tag, as in `content.split('</think>')`, or tests for it.
+_TEMPLATE_TAG = re.compile(
+    r"""(?:split|with)\(\s*["'](</[\w|]+>)["']|["'](</[\w|]+>)["']\s+(?:not\s+)?in\b"""
+)
 
 
 class ChatReader(ExampleReader):
@@ -37,6 +50,8 @@ class ChatReader(ExampleReader):
         require_extras(["transformers"])
         super().__init__(options.processor_file)
         self._options = options
+        matches = _TEMPLATE_TAG.findall(read_chat_template(options.processor_file))
+        self._template_tags = sorted(set(map("".join, matches)))
         self.first_conversations: list[list[Message]] = []
 
     def _read_files(self, paths: list[Path]) -> None:
@@ -65,6 +80,9 @@ class ChatReader(ExampleReader):
         if any(has_personal_data(message.content) for message in messages):
             raise UnusableError(f"may contain {PERSONAL_DATA}")
         self._check_exclusion([item.content for item in messages if item.role != "system"])
+        for tag in self._template_tags if is_format_at_least(TextFormat.PROSE) else ():
+            if any(tag in message.content for message in messages):
+                raise UnusableError(f"contains {tag}, which the model's chat template rewrites")
         text, spans = format_conversation(messages, self._options.separators)
         # Tokenization depends on context, so the whole text is encoded at once.
         encoding = self._tokenizer.encode(text, add_special_tokens=False)
@@ -94,12 +112,20 @@ class ChatReader(ExampleReader):
         self._check_text(text)
         self._check_exclusion(text.splitlines())
         usable_text = remove_personal_data(text)
-        tokens = np.array(self._tokenizer.encode(usable_text).ids if usable_text else [], np.int32)
-        length = min(_TEXT_EXAMPLE_LENGTH, self._options.max_length)
-        # Neighbors share one token, because the first token of an example is not a target.
-        parts = [tokens[start : start + length] for start in range(0, len(tokens) - 1, length - 1)]
-        count = sum(self._add_example(Example(part, np.arange(len(part)) > 0)) for part in parts)
+        if usable_text != text and (review := get_active_review()).excluded_ids:
+            with use_text_format(TextFormat.CREDENTIALS):  # An exclusion may have those ids.
+                earlier_parts = self._split_text(remove_personal_data(text))
+            if any(review.is_excluded(part.compute_hash()) for part in earlier_parts):
+                raise UnusableError(SkipReason.REVIEWED)
+        count = sum(map(self._add_example, parts := self._split_text(usable_text)))
         if usable_text != text:
-            raise UnusableError(f"only the paragraphs that may contain {PERSONAL_DATA}")
+            raise UnusableError(PARAGRAPH_SKIP_REASON)
         if not count:
             raise UnusableError("a copy of other text" if parts else "has only one token")
+
+    def _split_text(self, text: str) -> list[Example]:
+        tokens = np.array(self._tokenizer.encode(text).ids if text else [], np.int32)
+        length = min(_TEXT_EXAMPLE_LENGTH, self._options.max_length)
+        # Neighbors share one token, because the first token of an example is not a target.
+        parts = (tokens[start : start + length] for start in range(0, len(tokens) - 1, length - 1))
+        return [Example(part, np.arange(len(part)) > 0) for part in parts]

@@ -18,6 +18,11 @@ def require_extras(names: Iterable[str]) -> None:
         )
 
 
+def require_network_extras(task_name: str, epsilon: float | None) -> None:
+    """Require the libraries that only some turns or jobs import, before the first one."""
+    require_extras(["opendp"] * (epsilon is not None) + ["rapidfuzz"] * (task_name == "speech"))
+
+
 def import_extra(name: str) -> Any:
     require_extras([name])
     try:

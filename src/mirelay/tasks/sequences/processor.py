@@ -46,5 +46,10 @@ def load_tokenizer(path: str) -> Any:
     return tokenizer
 
 
+def read_chat_template(path: str) -> str:
+    """Return the template's source as text. Contributors never run it."""
+    return _read_files(path).get("chat_template.jinja", "")
+
+
 def _read_files(path: str) -> dict[str, str]:
     return msgspec.json.decode(Path(path).read_bytes(), type=dict[str, str])

@@ -13,6 +13,7 @@ PERSONAL_DATA = "an email address, or a phone, card or account number"
 PARAGRAPH_SKIP_REASON = f"only the paragraphs that may contain {PERSONAL_DATA}"
 
 _MAX_PARAGRAPH_LENGTH = 2000
+_LINE = re.compile(r".{0,200}\n|.{1,200} |.{1,200}")  # A longer line counts as several.
 _PERSONAL_TYPES = ("EMAIL", "PHONE", "CREDIT_CARD", "SSN")
 _DICTATED_DIGIT = r"\b(?:oh|zero|one|two|three|four|five|six|seven|eight|nine)\b"
 _DICTATED_NUMBER = re.compile(rf"{_DICTATED_DIGIT}(?:[ ,-]{{1,3}}{_DICTATED_DIGIT}){{7}}")
@@ -58,7 +59,7 @@ def _filter_paragraph(paragraph: str) -> str:
         return paragraph
     if len(paragraph) <= _MAX_PARAGRAPH_LENGTH or not is_format_at_least(TextFormat.PROSE):
         return ""
-    lines = paragraph.splitlines(keepends=True)
+    lines = _LINE.findall(paragraph)
     is_found = [False, *(has_personal_data("".join(item)) for item in pairwise(lines)), False]
     kept = "".join(line for index, line in enumerate(lines) if not any(is_found[index : index + 2]))
     return "" if has_personal_data(kept) else kept

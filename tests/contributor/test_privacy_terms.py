@@ -1,0 +1,87 @@
+"""What a contributor does about the recipe's `epsilon` (F1743, F1839)."""
+
+import importlib.util
+
+import numpy as np
+import pytest
+
+from mirelay.cli.sessions import Session
+from mirelay.contributor.examples import UsedExamples
+from mirelay.contributor.requirements import Limits
+from mirelay.contributor.submission import SelfCheckError
+from mirelay.contributor.terms import TermsError
+from mirelay.protocol.network import RecipeRecord
+from mirelay.tasks.task import TaskError
+from tests.contributor.scripted import ScriptedContributor
+
+
+@pytest.fixture
+def set_epsilon(monkeypatch):
+    """Clients see this epsilon, but train without noise, which keeps the tests fast."""
+
+    def set_epsilon(epsilon):
+        monkeypatch.setattr(RecipeRecord, "epsilon", epsilon)
+
+    return set_epsilon
+
+
+async def start_session(state, accepts_weaker_privacy=False):
+    with state.lock_device() as device:
+        session = Session(device, state.path, None, Limits())
+        session.accepts_weaker_privacy = accepts_weaker_privacy
+        await session.verify_contribution(None)
+
+
+@pytest.mark.parametrize(
+    ("recipe_json", "expected"), [('{"epsilon": 8}', 8), (None, None), ("x", None)]
+)
+def test_epsilon_is_read_from_the_recipe(recipe_json, expected):
+    assert RecipeRecord(recipe_json, "{}").epsilon == expected
+
+
+@pytest.mark.parametrize("epsilon", [None, 16])
+async def test_weaker_guarantee_needs_agreement(network, set_epsilon, epsilon):
+    state = await network.create_account()
+    set_epsilon(8)
+    await start_session(state)
+    set_epsilon(epsilon)
+    with pytest.raises(TermsError, match="you saw epsilon 8"):
+        await network.contribute(state)  # It is already running.
+    assert (await network.get_account(state)).turn_ids == ()
+    with pytest.raises(TermsError, match="--accept-weaker-privacy"):
+        await start_session(state)
+    await start_session(state, accepts_weaker_privacy=True)
+    assert (await network.contribute(state))[0].version == 1
+
+
+@pytest.mark.parametrize("epsilon", [None, 8])
+async def test_upload_of_a_failed_turn_spends_its_examples(network, set_epsilon, epsilon):
+    uploaded_ids = []
+
+    class WithdrawingContributor(ScriptedContributor):
+        async def submit_result(self, turn, result):
+            uploaded_ids.extend(np.frombuffer(result.example_ids, "<u8"))
+            raise SelfCheckError("The test withdraws after the upload.")
+
+    set_epsilon(epsilon)
+    state = await network.create_account()
+    receipts = await network.contribute(state, contributor_type=WithdrawingContributor)
+    assert (receipts[0].version, len(uploaded_ids) >= 100) == (None, True)
+    await (examples := UsedExamples(state)).update_from_lineage(network.client)
+    assert set(examples.ids) == set(uploaded_ids if epsilon else ())
+
+
+@pytest.fixture
+def lacks_opendp(monkeypatch, set_epsilon):
+    find_spec = importlib.util.find_spec
+    monkeypatch.setattr(
+        importlib.util,
+        "find_spec",
+        lambda name, *rest: None if name == "opendp" else find_spec(name, *rest),
+    )
+    set_epsilon(8)
+
+
+async def test_missing_extra_is_reported_before_the_ticket(network, lacks_opendp):
+    with pytest.raises(TaskError, match="requires opendp"):
+        await start_session(await network.create_account())
