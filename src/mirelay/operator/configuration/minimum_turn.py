@@ -37,8 +37,11 @@ def fit_earlier_timeout(parameters: Parameters, record: RecipeRecord) -> Paramet
     The operator's machine runs the calibrated steps in `turn_duration_ms`. The timeout stays if a
     machine of half that speed can reach the minimum.
     """
-    recipe = decode_recipe(record.recipe_json) if record.recipe_json else TrainingRecipe()
-    step_ms = parameters.turn_duration_ms / decode_limits(record.calibration_json).step_count
+    try:
+        recipe = decode_recipe(record.recipe_json) if record.recipe_json else TrainingRecipe()
+        step_ms = parameters.turn_duration_ms / decode_limits(record.calibration_json).step_count
+    except ValueError:  # No contributor can train under such a record.
+        return parameters
     further_step_count = math.ceil(MIN_EXAMPLE_COUNT / recipe.batch_size) - 1
     minimum_turn_ms = math.ceil(REQUIRED_STEP_MARGIN * further_step_count * step_ms)
     if 2 * minimum_turn_ms <= parameters.turn_timeout_ms:

@@ -20,11 +20,11 @@ def is_truncated(file: BinaryIO, format_name: str, missing_s: float) -> bool:
         header, body = (marker + page)[:_OGG_HEADER_BYTES], (marker + page)[_OGG_HEADER_BYTES:]
         if not marker or len(header) < _OGG_HEADER_BYTES:
             return bool(marker)
-        return bool(len(body) < header[-1] + sum(body[: header[-1]]))
+        return len(body) < header[-1] + sum(body[: header[-1]])
     if format_name in ("wav", "aiff"):  # FFmpeg limits their duration to the file's size.
         header = file.read(8)
         (declared_bytes,) = struct.unpack("<4xI" if header.startswith(b"RIFF") else ">4xI", header)
-        return size_bytes + _MAX_MISSING_BYTES < declared_bytes < _MIN_PLACEHOLDER_SIZE
+        return size_bytes + _MAX_MISSING_BYTES < int(declared_bytes) < _MIN_PLACEHOLDER_SIZE
     if missing_s <= _MAX_MISSING_S:
         return False
     if format_name == "mp3":  # Without one of these headers, the duration is an estimate.
