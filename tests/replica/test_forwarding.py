@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from mirelay.client.transfers import describe_blob
 from mirelay.protocol import api, commands
 from mirelay.protocol.network import Role
-from tests.replica.raw_http import add_header, format_signed, format_upload
+from tests.replica.raw_http import add_header, format_request, format_signed, format_upload
 from tests.support.networks import RawResponse
 from tests.support.waiting import wait_until
 
@@ -59,6 +59,10 @@ async def test_follower_forwards_only_on_request_and_within_the_limits(start_net
         assert (await send_request(request, unreachable_id)).outcome == "not_leader"
     assert (await send_request(request)).outcome == "ok"
     assert (await send_request(request)).outcome == "request_replayed"
+
+    for path in ("/v1/scheduler", f"/v1/queue/{holder.key.public_key}"):
+        assert (await send_request(format_request("GET", path))).outcome == "ok"
+        assert (await send_request(format_request("GET", path), other_id)).outcome == "not_leader"
 
     segment = describe_blob(b"data")
     for key, chunk, expected in [

@@ -1,3 +1,4 @@
+import contextlib
 import os
 import stat
 from concurrent.futures import ThreadPoolExecutor
@@ -7,7 +8,7 @@ import numpy as np
 import pytest
 
 from mirelay.storage import files
-from mirelay.storage.snapshots import SnapshotCache
+from mirelay.storage.snapshots import MAX_RETAINED_COUNT, SnapshotCache
 from tests.support.waiting import TIMEOUT_S
 from tests.weights.models import create_weights
 
@@ -112,3 +113,15 @@ def test_no_flipped_header_bit_survives_a_load(tmp_path):
         damaged[offset] ^= 1
         path.write_bytes(damaged)
         assert SnapshotCache(tmp_path, 1).load(weights_hash) is None, offset
+
+
+def test_only_a_few_snapshots_with_readers_outlast_their_eviction(tmp_path):
+    cache, hashes = SnapshotCache(tmp_path, 2), []
+    with contextlib.ExitStack() as stack:
+        for seed in range(10):
+            hashes.append(save_version(cache, seed))
+            stack.enter_context(cache.retain_snapshot(hashes[-1]))
+        assert cache.list_hashes() == hashes[-2 - MAX_RETAINED_COUNT :]
+        assert len(list(tmp_path.iterdir())) == 2 + MAX_RETAINED_COUNT
+    save_version(cache, 10)
+    assert len(list(tmp_path.iterdir())) == 2

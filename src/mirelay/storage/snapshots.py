@@ -5,7 +5,9 @@ import os
 import sys
 import threading
 import time
-from collections import OrderedDict
+from collections import Counter, OrderedDict
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from mirelay.storage.files import (
@@ -24,6 +26,7 @@ _SUFFIX = ".safetensors"
 _HEADER_LENGTH_BYTES = 8
 _MAX_HEADER_BYTES = 100_000_000  # The limit of the safetensors format.
 _PIN_DURATION_S = 2.0
+MAX_RETAINED_COUNT = 4  # Snapshots that stay beyond `max_count`, because downloads read them.
 
 
 def get_snapshot_path(directory: Path, weights_hash: str) -> Path:
@@ -70,6 +73,7 @@ class SnapshotCache:
         # Never held while a snapshot is deleted, because an event loop calls `get_path`.
         self._lock = threading.Lock()
         self._pin_expiries_s: OrderedDict[str, float] = OrderedDict()
+        self._reader_counts: Counter[str] = Counter()
         create_directory(directory)
         remove_temporary_files(directory)
         # Recency is kept in memory, so a clock jump cannot evict the newest entry. Modification
@@ -120,6 +124,17 @@ class SnapshotCache:
             if len(self._pin_expiries_s) > self._max_count:
                 self._pin_expiries_s.popitem(last=False)
 
+    @contextmanager
+    def retain_snapshot(self, weights_hash: str) -> Iterator[None]:
+        """Postpone its eviction, unless `MAX_RETAINED_COUNT` more recently used ones need that."""
+        with self._lock:
+            self._reader_counts[weights_hash] += 1
+        try:
+            yield
+        finally:
+            with self._lock:
+                self._reader_counts -= Counter([weights_hash])
+
     def invalidate_snapshot(self, weights_hash: str) -> None:
         """Treat the snapshot as absent until `record_snapshot`, but keep its file."""
         with self._lock:
@@ -152,7 +167,9 @@ class SnapshotCache:
         with self._lock:
             now = time.monotonic()
             excess = itertools.islice(self._recency, max(len(self._recency) - max_count, 0))
-            evicted_hashes = [item for item in excess if self._pin_expiries_s.get(item, now) <= now]
+            unpinned = [item for item in excess if self._pin_expiries_s.get(item, now) <= now]
+            retained = [item for item in unpinned if item in self._reader_counts]
+            evicted_hashes = set(unpinned).difference(retained[-MAX_RETAINED_COUNT:])
             for weights_hash in evicted_hashes:
                 del self._recency[weights_hash]
         for weights_hash in evicted_hashes:

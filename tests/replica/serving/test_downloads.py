@@ -3,6 +3,10 @@
 import os
 import random
 
+import psutil
+import pytest
+
+from mirelay.protocol.errors import RequestError
 from mirelay.replica.serving import downloads
 from mirelay.replica.serving.downloads import BLOCK_BYTES
 
@@ -29,3 +33,13 @@ async def test_file_is_read_by_a_python_that_was_built_without_preadv2(tmp_path,
     (path := tmp_path / "blob").write_bytes(b"content")
     monkeypatch.delattr(os, "RWF_NOWAIT", raising=False)
     assert [block async for block in downloads._read_blocks(path, 1, 7)] == [b"ontent"]
+
+
+async def test_slow_reader_does_not_keep_a_deleted_file_on_the_disk(tmp_path):
+    (path := tmp_path / "snapshot").write_bytes(bytes(2 * downloads.BLOCK_BYTES))
+    blocks = downloads._read_blocks(path, 0, 2 * downloads.BLOCK_BYTES)
+    await anext(blocks)
+    assert str(path) not in [item.path for item in psutil.Process().open_files()]
+    path.unlink()
+    with pytest.raises(RequestError, match="storage_unavailable"):
+        await anext(blocks)

@@ -6,6 +6,7 @@ import itertools
 import json
 
 import pytest
+from aiohttp import web
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.protocol import api, commands
@@ -13,13 +14,19 @@ from mirelay.protocol.config_files import load_config
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig
+from mirelay.protocol.signing import Purpose
 from mirelay.protocol.tls_contexts import TrafficClass
+from mirelay.protocol.types import BlobReference
 from mirelay.replica import server
 from mirelay.replica.proposer import Proposer
+from mirelay.replica.routes import reads
 from mirelay.replica.routes.priority_tokens import create_token
+from mirelay.replica.serving.downloads import Download
 from mirelay.replica.serving.quotas import ConcurrencyLimit, Quotas, RateLimit
+from mirelay.storage import snapshots
+from mirelay.storage.blobs import BlobStore
 from mirelay.storage.keys import load_key
-from tests.replica.raw_http import Endpoint, format_request, format_signed
+from tests.replica.raw_http import Endpoint, format_request, format_signed, format_upload
 from tests.support.waiting import wait_until
 
 
@@ -195,3 +202,87 @@ async def test_holder_keeps_priority_beside_any_number_of_calls(network):
             await prove_priority(connections[-1], account_id)
         outcomes = [(await connections[index].exchange(download)).outcome for index in (0, 1, -1)]
     assert outcomes == ["ok", "overloaded", "ok"]
+
+
+async def test_download_keeps_its_snapshot_until_it_ends(network, monkeypatch):
+    (endpoint,) = network.endpoints
+    for _ in range(6):
+        await network.accept_turn(await network.add_contributor())
+    is_started, may_continue, send = asyncio.Event(), asyncio.Event(), Download.send
+
+    async def send_later(download, request, pacer):
+        if request.path == "/v1/versions/1/weights":
+            is_started.set()
+            await may_continue.wait()
+        await send(download, request, pacer)
+
+    monkeypatch.setattr(Download, "send", send_later)
+    monkeypatch.setattr(snapshots, "_PIN_DURATION_S", 0)
+    requests = [format_request("GET", f"/v1/versions/{item}/weights") for item in range(1, 7)]
+    slow_download = asyncio.create_task(endpoint.exchange(requests[0]))
+    await is_started.wait()
+    for request in requests[1:]:
+        assert (await endpoint.exchange(request)).outcome == "ok"
+    may_continue.set()
+    assert (await slow_download).outcome == "ok"
+
+
+async def test_false_size_of_a_stored_blob_is_refused_without_hashing_it(network, monkeypatch):
+    holder = await network.add_contributor()
+    turn, commits = await holder.start_turn(), []
+    monkeypatch.setattr(BlobStore, "commit_partial", lambda *arguments: commits.append(arguments))
+    segment = BlobReference((await network.client.get_genesis()).weights.hash, 1)
+    request = format_upload(network, holder.key, turn.turn_id, segment, b"x")
+    assert ((await network.endpoints[0].exchange(request)).outcome, commits) == (
+        "hash_mismatch",
+        [],
+    )
+
+
+async def test_padded_request_does_not_enter_the_ledger(network):
+    holder = await network.add_contributor()
+    payload = {
+        "type": "withdraw_turn",
+        "turn_id": (await holder.start_turn()).turn_id,
+        "nonce": "a",
+    }
+    for text, expected in [
+        (json.dumps(payload) + "\n" * 30_000, "request_too_large"),
+        (json.dumps(payload, indent=4), "ok"),
+    ]:
+        message = holder.key.sign_text(network.invite.network_id, Purpose.REQUEST, text)
+        request = format_request("POST", "/v1/requests", message)
+        assert (await network.endpoints[0].exchange(request)).outcome == expected
+
+
+async def test_client_that_leaves_before_100_continue_logs_no_error(network, monkeypatch, caplog):
+    dispatches = []
+
+    async def close_before_answer(request):
+        request.transport.close()
+        dispatches.append(request)
+        raise ConnectionResetError("Cannot write to closing transport")
+
+    await network.client.get_head()
+    monkeypatch.setattr(
+        web.AbstractRoute, "handle_expect_header", lambda _, request: close_before_answer(request)
+    )
+    with await network.endpoints[0].connect() as connection:
+        connection.writer.write(
+            format_request("POST", "/v1/presence", b"{}", {"Expect": "100-continue"})
+        )
+        await connection.wait_until_closed()
+    await network.client.get_head()
+    assert dispatches and not [item for item in caplog.records if item.levelname == "ERROR"]
+
+
+async def test_page_of_withdrawals_is_bounded_in_bytes(network, monkeypatch):
+    holder = await network.add_contributor()
+    for _ in range(3):
+        await holder.send_request(commands.WithdrawCredits(1, "a" * 1000))
+    monkeypatch.setattr(reads, "_MAX_PAGE_BYTES", 2500, raising=False)
+    for start, expected_count in [(0, 2), (2, 1)]:
+        request = format_request("GET", f"/v1/withdrawals?start={start}")
+        assert (
+            len(json.loads((await network.endpoints[0].exchange(request)).body)) == expected_count
+        )

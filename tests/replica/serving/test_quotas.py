@@ -89,3 +89,16 @@ def test_no_limit_reports_a_single_key_as_overload(limit_name):
     with contextlib.ExitStack() as stack, pytest.raises(RequestError, match="rate_limited"):
         while True:
             stack.enter_context(limit.acquire("key"))
+
+
+@pytest.mark.parametrize("name", ["downloads", "long_polls", "rebuilds"])
+def test_one_address_with_many_accounts_leaves_room_for_another(name):
+    limit = getattr(quotas.Quotas(), name)
+    keys = ["Address a", "Address a (turn traffic)", *(f"Account {index}" for index in range(20))]
+    with contextlib.ExitStack() as stack:
+        for key in keys:
+            with pytest.raises(RequestError, match="rate_limited"):
+                while True:
+                    stack.enter_context(limit.acquire(key, has_priority="Account" in key))
+        assert limit.count_operations("Account 0") <= 16
+        stack.enter_context(limit.acquire("Address b"))

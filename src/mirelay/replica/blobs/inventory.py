@@ -77,6 +77,9 @@ class BlobInventory:
     def list_stored_hashes(self) -> list[str]:
         return list(self._stored_sizes)
 
+    def has_hash(self, blob_hash: str) -> bool:
+        return blob_hash in self._stored_sizes
+
     def is_stored(self, blob: BlobReference) -> bool:
         return self._stored_sizes.get(blob.hash) == blob.size_bytes
 

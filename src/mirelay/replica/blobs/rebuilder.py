@@ -4,7 +4,7 @@ import asyncio
 import os
 import secrets
 from collections.abc import AsyncIterator, Sequence
-from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from contextlib import AbstractContextManager, AsyncExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -93,6 +93,9 @@ class VersionRebuilder:
 
     def pin_version(self, version: Version) -> None:
         self._snapshots.pin_snapshot(version.weights_hash)
+
+    def retain_version(self, version: Version) -> AbstractContextManager[None]:
+        return self._snapshots.retain_snapshot(version.weights_hash)
 
     async def write_version(self, state: LedgerState, version: int) -> Path:
         """Return the path of verified weights, or raise one of `REBUILD_ERRORS`."""

@@ -148,6 +148,9 @@ class ServedFiles:
         self._rebuilder.pin_version(record)
         return path
 
+    def retain_version(self, version: Version) -> contextlib.AbstractContextManager[None]:
+        return self._rebuilder.retain_version(version)
+
     async def get_stored_weights_path(self, weights_hash: str) -> Path:
         """For a peer. It needs no ledger, since this replica may be recovering too."""
         checkpoint_path = get_snapshot_path(self._rebuilder.checkpoints.directory, weights_hash)
@@ -176,7 +179,9 @@ class ServedFiles:
             return
         rebuild_time = self._quotas.rebuild_time
         rebuild_time.check_quota(quota_key)
-        with self._quotas.rebuilds.acquire(quota_key):
+        with self._quotas.rebuilds.acquire(
+            quota_key, has_priority=quota_key.startswith("Account ")
+        ):
             async with limited_lock:
                 rebuild_time.check_quota(quota_key)
                 start_time = time.monotonic()

@@ -1,7 +1,10 @@
 """Which routes and middlewares each of the two ports has."""
 
+from typing import cast
+
 import aiohttp
 from aiohttp import web
+from aiohttp.typedefs import Handler
 
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.replica.blobs.checkpoint_manager import CheckpointManager
@@ -61,6 +64,12 @@ def create_applications(
         *UploadApi(runtime, blobs, quotas, forwarder).routes,
         *ProbeApi(quotas).routes,
         metrics.route,
+    ]
+    routes = [
+        web.get(route.path, forwarder.forward_reads(cast(Handler, route.handler)))
+        if route.path.startswith(("/v1/scheduler", "/v1/queue/"))
+        else route
+        for route in routes
     ]
     middleware = ProtocolMiddleware(runtime, quotas, pacer).handle_request
     public_app = web.Application(middlewares=[middleware])

@@ -4,6 +4,7 @@ import asyncio
 
 import aiohttp
 from aiohttp import web
+from aiohttp.typedefs import Handler
 
 from mirelay.protocol import api
 from mirelay.protocol.checkpoints import CHECKPOINT_HEADER, HASH_HEADER
@@ -24,6 +25,7 @@ class Forwarder:
         self._core = runtime.core
         self._session = session
         self._limit = quotas.forwarded_requests
+        self._read_limit = quotas.forwarded_reads
 
     def find_target(self, request: web.Request) -> int | None:
         """Return the leader's id if the client names it as unreachable.
@@ -35,6 +37,17 @@ class Forwarder:
         replica_id = parse_integer(api.UNREACHABLE_HEADER, request.headers[api.UNREACHABLE_HEADER])
         node = self._core.node
         return replica_id if replica_id == node.leader_id and not node.is_leader else None
+
+    def forward_reads(self, handler: Handler) -> Handler:
+        """Return a handler that forwards the leader-only read of `handler`, on request."""
+
+        async def handle_request(request: web.Request) -> web.StreamResponse:
+            if (leader_id := self.find_target(request)) is None:
+                return await handler(request)
+            with self._read_limit.acquire(request[CONNECTION].quota_key):
+                return await self.forward_request(leader_id, request, b"")
+
+        return handle_request
 
     async def forward_signed(
         self, leader_id: int, request: web.Request, account_id: str, body: bytes

@@ -51,7 +51,7 @@ class ProtocolMiddleware:
                 is_verified = True
             response = self._add_index(_stream_if_large(await handler(request)), is_verified)
             if isinstance(response, Download):
-                with _acquire_client_quota(request, self._quotas.downloads):
+                with _acquire_client_quota(request, self._quotas.downloads), response.retention:
                     await _send_download(request, response, self._pacer)
         except RequestError as error:
             response = create_error_response(error)

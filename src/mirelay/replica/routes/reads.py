@@ -1,7 +1,9 @@
 """Routes that any serving replica answers from its committed ledger."""
 
+import itertools
 from collections.abc import Sequence
 
+import msgspec
 from aiohttp import hdrs, web
 from msgspec.structs import asdict
 
@@ -21,6 +23,7 @@ from mirelay.replica.serving.downloads import Download, create_file_download, cr
 from mirelay.replica.serving.http import CONNECTION, create_json_response, parse_integer
 
 BLOB_PATH = f"/v1/blobs/{{hash:{HASH_PATTERN}}}"
+_MAX_PAGE_BYTES = 512 * 1024  # Each slow reader holds its own copy.
 _CACHE_CONTROL = "public, max-age=31536000, immutable"  # For a URL that contains a hash.
 
 
@@ -85,7 +88,9 @@ class ReadApi:
 
     async def get_withdrawals(self, request: web.Request) -> web.Response:
         start, count = _parse_page(request, first_index=0)
-        return create_json_response(self._state.withdrawals[start : start + count])
+        page = self._state.withdrawals[start : start + count]
+        sizes = itertools.accumulate(len(msgspec.json.encode(item)) for item in page)
+        return create_json_response(page[: sum(size <= _MAX_PAGE_BYTES for size in sizes)])
 
     async def get_head(self, request: web.Request) -> web.Response:
         ledger = self._core.get_ledger()
@@ -119,6 +124,7 @@ class ReadApi:
             download = create_joined_download(request, parts)
         else:
             download = create_file_download(request, path)
+        download.retention = self._files.retain_version(state.versions[version])
         file_name = f"mirelay-{state.network_id[:8]}-v{version}.safetensors"
         download.headers[hdrs.CONTENT_DISPOSITION] = f'attachment; filename="{file_name}"'
         return download

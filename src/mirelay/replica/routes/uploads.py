@@ -84,6 +84,12 @@ class UploadApi:
         segment = declaration.segment
         if self._core.inventory.is_stored(segment):
             return segment.size_bytes
+        # Otherwise a chunk of one byte would make this replica hash a large blob.
+        if self._core.inventory.has_hash(segment.hash):
+            raise RequestError(
+                ErrorCode.HASH_MISMATCH,
+                f"No segment of {segment.size_bytes} bytes has the hash {segment.hash}.",
+            )
         name = get_partial_name(declaration.turn_id, segment.hash)
         try:
             with self._watch_disk(len(chunk)):

@@ -5,6 +5,7 @@ import contextlib
 import math
 
 import aiohttp
+import msgspec
 from aiohttp import web
 
 from mirelay.ledger.decisions import decide_command
@@ -32,6 +33,8 @@ from mirelay.replica.signed_messages import (
 )
 
 _MAX_BATCH_COUNT = 4  # A batch is answered after its commit, so one would double the latency.
+
+_MAX_PADDING_BYTES = 1024
 
 _PendingOutcome = asyncio.Future[Receipt | RequestError]
 
@@ -156,6 +159,8 @@ class WriteApi:
         self._core.get_proposer()
         state, signer = self._state, message.signer
         refuse_lost_request(state, message, request)
+        if message.compute_id() not in state.receipts:
+            _refuse_padding(message, request)
         is_exempt = (
             # Anyone can copy an applied request from the ledger, so a replay costs nothing.
             message.compute_id() in state.receipts
@@ -180,9 +185,20 @@ class WriteApi:
         self._quotas.ledger_writes.check_quota(key)
         future = self._runtime.enqueue_request(message)  # A refused request is not charged.
         self._quotas.ledger_writes.charge_quota(
-            key, math.ceil(len(message.payload.encode()) / 1024)
+            key, math.ceil(len(msgspec.json.encode(message.payload)) / 1024)
         )
         return future
+
+
+def _refuse_padding(message: SignedMessage, request: commands.Request) -> None:
+    """The ledger stores a payload as it was signed. Escapes can triple the size of its text."""
+    size_bytes = len(message.payload.encode())
+    if size_bytes > (max_bytes := 3 * len(msgspec.json.encode(request)) + _MAX_PADDING_BYTES):
+        raise RequestError(
+            ErrorCode.REQUEST_TOO_LARGE,
+            f"The payload has {size_bytes} bytes, and its content permits {max_bytes}. "
+            "Remove its whitespace.",
+        )
 
 
 def _get_quota_key(message: SignedMessage, request: commands.Request) -> str:

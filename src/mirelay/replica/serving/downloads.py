@@ -27,6 +27,8 @@ class Download(web.StreamResponse):
     def __init__(self, source: list[bytes | FileRange]) -> None:
         super().__init__()
         self.source = source
+        # It keeps the source's files from being evicted while they are sent.
+        self.retention: contextlib.AbstractContextManager[None] = contextlib.nullcontext()
         self.content_length = sum(map(_count_bytes, source))
 
     async def send(self, request: web.BaseRequest, pacer: BulkPacer) -> None:
@@ -135,16 +137,18 @@ async def _split_body(body: bytes) -> AsyncGenerator[bytes, None]:
 
 
 async def _read_blocks(path: Path, start: int, stop: int) -> AsyncGenerator[bytes, None]:
+    """The file is closed between blocks, or a slow reader would keep a deleted one on the disk."""
     try:
-        with await asyncio.to_thread(path.open, "rb", buffering=0) as file:
-            while start < stop:
+        await asyncio.to_thread(path.stat)  # Later lookups are cached, and so do not block.
+        while start < stop:
+            with path.open("rb", buffering=0) as file:
                 block = await _read_block(file, start, min(BLOCK_BYTES, stop - start))
-                if not block:
-                    raise RequestError(
-                        ErrorCode.STORAGE_UNAVAILABLE, f"The file is truncated at {start} bytes."
-                    )
-                start += len(block)
-                yield block
+            if not block:
+                raise RequestError(
+                    ErrorCode.STORAGE_UNAVAILABLE, f"The file is truncated at {start} bytes."
+                )
+            start += len(block)
+            yield block
     except OSError as error:
         raise _create_storage_error(error) from error
 

@@ -196,4 +196,9 @@ async def _handle_public_request(
         if (value := request.headers.get(hdrs.EXPECT, "100-continue")).lower() != "100-continue":
             message = f"The header Expect is {value!r}; only '100-continue' is supported."
             return create_error_response(RequestError(ErrorCode.MALFORMED_REQUEST, message))
-        return await handler(request)
+        try:
+            return await handler(request)
+        except ConnectionResetError:  # The client left before the answer to `Expect`.
+            if request.transport is not None and not request.transport.is_closing():
+                raise
+            raise web.HTTPRequestTimeout from None

@@ -47,12 +47,15 @@ class RateLimit:
 class ConcurrencyLimit:
     """Bounds the operations in progress, for each key and in total."""
 
-    def __init__(self, unit: str, per_key: int, total: int) -> None:
+    def __init__(self, unit: str, per_key: int, total: int, per_account: int | None = None) -> None:
+        """`per_account` limits a connection with priority, if `per_key` is for an address."""
+        self._max_account_count = per_account or per_key
         self._unit = unit
         self._max_key_count = per_key
         self._max_total_count = total
         self._counts: dict[str, int] = {}
-        self._total_count = 0
+        self._total_count = self._priority_count = 0
+        self._shares_total = per_account is None
 
     def count_operations(self, key: str | None = None) -> int:
         return self._total_count if key is None else self._counts.get(key, 0)
@@ -68,21 +71,26 @@ class ConcurrencyLimit:
         """
         count = self._counts.get(key, 0)
         # Half, so that both keys of one address stay below the total.
-        if count >= self._max_key_count / (2 if key.endswith(TURN_KEY_SUFFIX) else 1):
+        max_count = self._max_key_count / (2 if key.endswith(TURN_KEY_SUFFIX) else 1)
+        if count >= (self._max_account_count if key.startswith("Account ") else max_count):
             raise RequestError(
                 ErrorCode.RATE_LIMITED, f"{key} has {count} {self._unit} in progress."
             )
-        if self._total_count >= self._max_total_count and not has_priority:
+        # An address can have accounts, so their operations must not displace other addresses.
+        total_count = self._total_count - (0 if self._shares_total else self._priority_count)
+        if total_count >= self._max_total_count and not has_priority:
             raise RequestError(
                 ErrorCode.OVERLOADED,
                 f"This replica has {self._total_count} {self._unit} in progress.",
             )
         self._counts[key] = count + 1
         self._total_count += 1
+        self._priority_count += has_priority
         try:
             yield
         finally:
             self._total_count -= 1
+            self._priority_count -= has_priority
             if remaining_count := self._counts.pop(key) - 1:
                 self._counts[key] = remaining_count
 
@@ -99,12 +107,13 @@ class Quotas:
             "MiB of upload probes", burst=128, rate_per_s=4, code=ErrorCode.OVERLOADED
         )
         self.probes = ConcurrencyLimit("upload probes", per_key=4, total=16)
-        self.rebuilds = ConcurrencyLimit("rebuilds", per_key=32, total=64)
-        self.long_polls = ConcurrencyLimit("long polls", per_key=512, total=1024)
-        self.downloads = ConcurrencyLimit("downloads", per_key=128, total=256)
+        self.rebuilds = ConcurrencyLimit("rebuilds", per_key=32, total=64, per_account=4)
+        self.long_polls = ConcurrencyLimit("long polls", per_key=512, total=1024, per_account=16)
+        self.downloads = ConcurrencyLimit("downloads", per_key=128, total=256, per_account=16)
         self.presence_polls = ConcurrencyLimit("presence polls", per_key=4, total=256)
         self.upload_chunks = ConcurrencyLimit("upload chunks", per_key=8, total=64)
         self.large_requests = ConcurrencyLimit("large requests", per_key=4, total=32)
         self.redemptions = ConcurrencyLimit("redemptions", per_key=1, total=4096)
         self.join_requests = ConcurrencyLimit("registrations and tickets", per_key=4, total=256)
+        self.forwarded_reads = ConcurrencyLimit("forwarded reads", per_key=8, total=32)
         self.forwarded_requests = ConcurrencyLimit("forwarded requests", per_key=8, total=64)
