@@ -10,7 +10,7 @@ A contributor could not see what a turn would use, could exclude only by pattern
 |---|---|
 | A pattern of `--exclude` | The index skips copies, so excluding a photo would promote its copy. A renamed file returns. Each path is compared with each pattern. |
 | The content's hash | An edited photo returns, the file must be opened to recognize it, and an album's later files are not covered. |
-| **The exact path, and the hashes of the item and of its known copies** | Built. A copy that is re-encoded later is new. |
+| **The exact path, and the hashes of the item and of its known copies** | Built first. A copy that was re-encoded later was new, so [more is stored now](data-selection.md). |
 
 A record of JSONL has no stable path, so only its hashes count. A text file is one item, because an edit shifts all of its later examples.
 Hashes apply under every data path of the state directory, since a user may review a directory and then contribute its parent.
@@ -20,13 +20,12 @@ The decisions have a file of their own: `check` rewrites the selection's file af
 
 The contributor compares that file's stamp before each step, upload and submission, and withdraws if a loaded example is excluded. Skipping the
 example in later steps would not remove it from the delta. She does not depend on the page's process, and the check also covers a result that was saved before a restart.
-What remains: an exclusion after the upload has begun prevents the submission, but the replica has then received the delta. An excluded thumbnail
-stays in the index's write-ahead log until the running contributor loads her data again.
+That missed patterns and newer files, which [the last check](data-selection.md#the-last-check) covers.
 
 ## Labels
 
 A label is stored with the file's size and modification time, so a camera that reuses a name does not inherit it. A hash would need a read of every
-photo in each scan. Suggestions exist only in memory, and the page sends the class that it showed, so nothing is labelled implicitly.
+photo in each scan, so only candidates are hashed ([F1834](bugs/F1834-reverted-label.md)). Suggestions exist only in memory, and the page sends the class that it showed, so nothing is labelled implicitly.
 Labels that merely confirm the model teach it less than corrections do. That effect on pay was not measured.
 
 ## The page

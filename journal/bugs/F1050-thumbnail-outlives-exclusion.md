@@ -6,6 +6,6 @@
 database keeps the old one until a checkpoint. `contribute` can keep the index open for days.
 
 **Fix.** `remove_records` runs a truncating checkpoint without waiting, because a reload holds the previous dataset's snapshot.
-A photo that is deleted during a run can therefore stay in the index until the run ends.
+A waiting contributor repeats the checkpoint ([F1747](F1747-stale-thumbnails.md)).
 
 **Test.** `test_exclusion_erases_a_cached_thumbnail`.

@@ -68,6 +68,12 @@ def test_exclusion_is_stored_until_a_reset(state, root, monkeypatch, pattern):
     assert load_directory_names(state, root) == {"essays", "letters"}
 
 
+def test_exclusion_covers_a_copy_of_a_text_file(state, root):
+    (root / "essays/copy.txt").write_bytes((root / "letters/1.txt").read_bytes())
+    confirm_selection(state, TEXT_TASK, root, exclude=["letters"])
+    assert load_directory_names(state, root) == {"essays"}
+
+
 def test_ineffective_exclusion_is_refused(state, root):
     with pytest.raises(click.UsageError, match="'leters' matches no path"):
         confirm_selection(state, TEXT_TASK, root, [], ["leters"], False)

@@ -10,6 +10,7 @@ import unicodedata
 
 import pytest
 
+from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.key_backup import KeyBackupError, decode_backup, encode_backup
 from mirelay.contributor.state import StateDirectory
 from mirelay.protocol.signing import SigningKey
@@ -163,3 +164,12 @@ def test_terminal_is_asked_for_the_passphrase_twice(state, tmp_path, monkeypatch
             terminal.write(f"{PASSPHRASE}\n".encode())
         text = process.stdout.read()
     assert decode_backup(text, lambda: PASSPHRASE)[0].seed == state.load_key().seed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F1750: no backup has the record")
+def test_restored_account_knows_its_used_examples(state, tmp_path):
+    UsedExamples(state).add_submission(1, "hash", bytes(8))
+    run_mirelay("key", "backup", "-o", tmp_path / "backup.txt", "--directory", state.path)
+    run_mirelay("key", "restore", tmp_path / "backup.txt", "--directory", tmp_path / "new")
+    (restored := StateDirectory(tmp_path / "new")).load_key()
+    assert len(UsedExamples(restored).ids) == 1

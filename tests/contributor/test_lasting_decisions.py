@@ -11,10 +11,12 @@ import click
 import pytest
 from PIL import Image
 
+from mirelay.cli.data_selection import confirm_selection
 from mirelay.cli.sessions import Session
 from mirelay.contributor.decision_contents import read_photo_id
 from mirelay.contributor.review.session import Decision, DecisionError, Query
 from mirelay.contributor.selections import get_record_key
+from mirelay.contributor.state import StateDirectory
 from mirelay.contributor.submission import SelfCheckError
 from mirelay.tasks.photos.decoding import create_thumbnail
 from tests.contributor.selection_workspace import pack_ids, try_upload
@@ -23,6 +25,7 @@ from tests.contributor.test_review import create_specification, list_keys, start
 from tests.tasks.photo_files import write_photos
 from tests.tasks.sequence_models import create_conversation, write_records
 from tests.tasks.test_chat import import_chat
+from tests.tasks.test_speech import import_speech
 
 
 @pytest.fixture
@@ -279,3 +282,25 @@ def test_sidecar_applies_to_another_part_of_a_split_export(workspace):
     for name in ("1.jpg", "3.jpg"):
         (other_part / f"{name}.json").write_text(json.dumps({"title": name, "trashed": True}))
     assert {path.rpartition("/")[2] for path in workspace.list_labels()} == {"2.jpg", "3.jpg"}
+
+
+async def test_excluded_file_of_conversations_covers_their_copies(tmp_path):
+    task = create_specification("chat", import_chat(tmp_path)[0].task._options)
+    public, private = (create_conversation("Hi", reply) for reply in ("Public", "Private"))
+    (tmp_path / "data").mkdir()
+    write_records(tmp_path / "data/a.jsonl", public, private)
+    write_records(tmp_path / "data/b.jsonl", private)
+    session = await start_session(tmp_path, task)
+    assert (b"b.jsonl", "b.jsonl", 1) in session.create_page(Query())["albums"]
+    confirm_selection(StateDirectory(tmp_path / "state"), task, tmp_path / "data", exclude=["b.*"])
+    await session.load_items()
+    assert list(list_keys(session)) == ["a.jsonl:1"]
+
+
+async def test_excluded_recording_covers_its_copy_with_another_transcript(tmp_path):
+    task = create_specification("speech", import_speech(tmp_path, language="de")[0].task._options)
+    expected_names = set(list_keys(await start_session(tmp_path, task, "training"))) - {"a.wav"}
+    (album := tmp_path / "training/Calls").mkdir()
+    shutil.copy(tmp_path / "training/a.wav", album)
+    confirm_selection(StateDirectory(tmp_path / "state"), task, album.parent, exclude=["Calls"])
+    assert set(list_keys(await start_session(tmp_path, task, "training"))) == expected_names

@@ -197,3 +197,15 @@ async def test_new_files_appear_without_a_decision(tmp_path):
     async with run_in_background(session.reload_after_decisions()):
         write_photos(tmp_path / "data/camera", [1])
         await wait_for_condition(lambda: list_keys(session, "unlabelled"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F1843: it keeps its first path")
+async def test_excluded_conversation_has_its_current_line(tmp_path):
+    task = create_specification("chat", import_chat(tmp_path)[0].task._options)
+    records = [create_conversation("Hi", reply) for reply in ("Public", "Private")]
+    write_records(tmp_path / "a.jsonl", *records)
+    session = await start_session(tmp_path, task, "a.jsonl")
+    session.apply_decision(Decision(excluded_keys={list_keys(session)["a.jsonl:2"]}))
+    write_records(tmp_path / "a.jsonl", *records[::-1])
+    await session.load_items()
+    assert list(list_keys(session, "excluded")) == ["a.jsonl:1"]

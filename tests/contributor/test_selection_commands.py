@@ -63,3 +63,9 @@ def test_mistyped_exclusion_keeps_the_service(run_command, manager, monkeypatch)
     monkeypatch.setattr(Session, "verify_contribution", AsyncMock(return_value=TASK))
     assert "'Kdis' matches no path" in run_command(install, "--exclude", "Kdis").output
     assert not manager.uninstall_service.called
+
+
+def test_exclusion_reaches_the_process_that_holds_the_lock(workspace, run_command):
+    with workspace.state.lock_device():
+        assert run_command(contribute, "--exclude", "Kids").exit_code == 1
+    assert workspace.list_labels() == {}

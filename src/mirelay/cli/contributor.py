@@ -29,9 +29,10 @@ def check(
     Nothing is submitted, and no voucher or deposit is needed. The exit code is 1 if they will not.
     """
     from mirelay.cli.check_text import format_report
-    from mirelay.cli.data_selection import confirm_selection
+    from mirelay.cli.data_selection import confirm_selection, store_exclusions
     from mirelay.cli.sessions import Session, create_limits
 
+    store_exclusions(directory, data, exclude)
     with directory.lock_device() as device:
         session = Session(device, data, task, create_limits(**limits))
         specification = run_command(session.verify_check(), is_final=False)
@@ -68,9 +69,10 @@ def contribute(
     DATA never leaves this machine. Ctrl-C keeps the ticket and the downloads. With --json, each
     receipt is one line.
     """
-    from mirelay.cli.data_selection import confirm_selection
+    from mirelay.cli.data_selection import confirm_selection, store_exclusions
     from mirelay.cli.sessions import Session, create_limits
 
+    store_exclusions(directory, data, exclude)
     with directory.lock_device() as device:
         session = Session(device, data, task, create_limits(**limits))
         session.accepts_weaker_privacy = accept_weaker_privacy

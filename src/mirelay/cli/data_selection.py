@@ -29,7 +29,7 @@ from mirelay.tasks.photos.scanning import scan_directory
 
 def store_exclusions(directory: StateDirectory, data_path: Path, exclude: Sequence[str]) -> None:
     """They apply at once, also to a running turn. No later error or interruption revokes them."""
-    if not (exclude and data_path.is_dir()):
+    if not (exclude and data_path.is_dir() and directory.path.is_dir()):
         return
     patterns = _parse_patterns(
         load_selection(directory, data_path).exclude_patterns, exclude, data_path

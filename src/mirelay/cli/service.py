@@ -68,11 +68,11 @@ def install(
         async with directory.create_client() as client:
             return (await client.get_genesis()).task
 
+    store_exclusions(directory, data, exclude)
     manager = create_manager(directory.path)
     with contextlib.ExitStack() as rollback:
         if is_installed := manager.get_definition_path().exists():
             # Before the stop, which delivers the running turn if the selection allows that.
-            store_exclusions(directory, data, exclude)
             select_data(run_command(fetch_specification(), is_final=False))
             manager.uninstall_service()  # It holds the device lock.
             rollback.callback(manager.install_service)
