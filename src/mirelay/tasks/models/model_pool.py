@@ -7,6 +7,7 @@ from contextlib import contextmanager
 from torch import nn
 
 from mirelay.tasks.compute.backend import Backend
+from mirelay.tasks.compute.convolution_layout import avoid_channels_last_overflow
 from mirelay.tasks.compute.heap import limit_heap_allocations
 from mirelay.tasks.compute.linear_kernels import use_onednn_kernels
 from mirelay.tasks.custom.format1_task import Format1Task
@@ -63,5 +64,6 @@ class ModelPool:
         if isinstance(self._task, Format1Task):
             allow_frozen_writes(model)
         use_onednn_kernels(model)
+        avoid_channels_last_overflow(model)
         release_parameters(model, device)
         return model
