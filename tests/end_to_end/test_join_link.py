@@ -64,3 +64,27 @@ async def test_hourly_limit_ends_on_an_idle_ledger(tmp_path, monkeypatch):
         await wait_until(network.client.get_status, lambda status: status.time_ms >= end_ms)
         status = await join_by_link(StateDirectory(tmp_path / "b"), link, None)
         assert status.account.sponsored_balance == 400
+
+
+async def test_link_gives_one_deposit_after_it_is_changed(tmp_path):
+    async with run_network(tmp_path, has_validator=False) as network:
+        sponsorship = network.operator.create_sponsorship(400, 2, 60)
+        await network.operator.set_enrollment(Enrollment(sponsorship=sponsorship))
+        link = decode_link((await network.client.get_network_page()).link)
+        await join_by_link(StateDirectory(tmp_path / "a"), link, None)
+        await network.operator.change_parameters({"deposit": 800, "window_ms": 600_000}, "")
+        status = await join_by_link(StateDirectory(tmp_path / "b"), link, None)
+        assert status.account.sponsored_balance == 800
+        assert (await network.client.get_network_page()).sponsored_deposit_count == 0
+
+
+async def test_other_interval_keeps_the_operators_longer_slot(tmp_path):
+    async with run_network(tmp_path, has_validator=False) as network:
+        previous = await network.operator.fetch_parameters()
+        await network.operator.change_parameters(
+            {"slot_ms": previous.turn_timeout_ms, "window_ms": 600_000}, ""
+        )
+        change = await network.operator.change_parameters(
+            {"pipeline_depth": previous.pipeline_depth + 1}, ""
+        )
+        assert change.current.slot_ms == previous.turn_timeout_ms

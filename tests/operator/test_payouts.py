@@ -12,6 +12,7 @@ from mirelay.operator.payments.payouts import WithdrawalTotals, compute_batch
 from mirelay.protocol import commands, events
 from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.records import Outcome, PayoutBatch
+from mirelay.protocol.vouchers import VoucherToken
 from tests.ledger.driver import (
     BOND,
     CONTRIBUTORS,
@@ -325,3 +326,13 @@ def test_pool_is_not_paid_out_twice(driver):
         driver.withdraw_credits(key, MAX_REWARD)
         driver.pay_batch()
     assert driver.payment_system.paid_totals.total() <= MAX_REWARD
+
+
+def test_redeemer_of_a_smaller_replacement_bears_only_its_amount(driver):
+    serial = commands.VOUCHER_DECODER.decode(lose_paid_voucher(driver, 5000).voucher.payload).serial
+    voucher = commands.Voucher(1000, serial=serial)
+    driver.redeem_token(SECOND, VoucherToken.create(OPERATOR, driver.state.network_id, voucher))
+    driver.redeem_voucher(SECOND, 3000)
+    driver.withdraw_credits(SECOND, 4000)
+    assert driver.pay_batch() == [0, 3000, 0]
+    assert driver.export_batch().overpaid_amounts == {FIRST.public_key: 4000}

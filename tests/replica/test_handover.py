@@ -1,6 +1,7 @@
 """When leadership moves, on the deterministic simulator and on real processes."""
 
 import asyncio
+import copy
 import itertools
 
 import pytest
@@ -10,6 +11,7 @@ from mirelay.consensus.messages import TransferRequest
 from mirelay.protocol import commands
 from mirelay.protocol.network import Role
 from mirelay.replica.handover import CONFIRMATION_MS, MIN_TERM_MS
+from mirelay.replica.rules_support import RulesSupport
 from tests.deterministic.client import Client
 from tests.deterministic.contributor import Contributor
 from tests.deterministic.network_definition import OPERATOR_KEY, PARAMETERS
@@ -225,3 +227,19 @@ def test_leader_that_cannot_serve_stays_if_no_follower_serves():
     network.run_for(10_000)
     assert node.is_leader
     assert node.term == term
+
+
+@pytest.mark.parametrize(("upgraded_count", "expected_count"), [(2, 1), (3, 0)])
+def test_upgraded_leader_yields_until_a_majority_can_follow(upgraded_count, expected_count):
+    network = Network(5)
+    leader = network.first_leader.process
+    earlier_ids = leader.node.peer_ids[upgraded_count - 1 :]
+    state = copy.copy(leader.core.get_ledger().state)
+    state.rules_version = 3
+    support = RulesSupport(state, 0, lambda: 0)
+    for index in range(5):
+        support.record_version(Role.REPLICA, index, 3 if index in earlier_ids else 5)
+    leader.core.proposer.rules_support.list_earlier_release_ids = support.list_earlier_release_ids
+    network.run_for(2 * CONFIRMATION_MS)
+    assert network.count_elections() == expected_count
+    assert (network.machines.index(network.find_leader()) in earlier_ids) == bool(expected_count)

@@ -33,3 +33,17 @@ def test_challenge_is_reserved_for_half_of_the_timeout_of_its_turn():
     table = JobTable(harness.state)
     table.record_poll(2, None, 0)
     assert [poll_for_job(table, 0, time_ms) for time_ms in (999, 1000)] == [None, "challenge-1"]
+
+
+def test_member_keeps_the_slot_and_the_lease_of_its_turn():
+    harness = Harness(pipeline_depth=2, slot_ms=4000, lease_ms=4000)
+    harness.presence_fields = {item: {"progress": 1} for item in harness.accounts}
+    harness.run_for(1500, harness.accounts)
+    senior, junior = harness.state.pending_turns
+    parameters = replace(harness.state.parameters, slot_ms=500, lease_ms=400)
+    harness.apply_request(OPERATOR_KEY, commands.ChangeParameters(1, parameters, "Test"))
+    harness.run_for(100, harness.accounts)
+    harness.run_for(1800, [junior.account_id])
+    slots, presence = harness.scheduler.slots, harness.scheduler.presence
+    assert (slots.can_submit(senior.turn_id), slots.can_submit(junior.turn_id)) == (True, False)
+    assert presence.find_online_device(senior.account_id, harness.clock.time_ms)

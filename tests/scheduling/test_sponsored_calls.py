@@ -2,6 +2,7 @@
 
 import pytest
 
+from mirelay.protocol import commands
 from tests.scheduling.harness import Harness
 
 
@@ -23,3 +24,18 @@ def test_sponsored_accounts_get_every_call_that_no_other_needs():
         harness.add_account(is_sponsored=True)
     harness.run_for(100, unready=harness.accounts)
     assert len(harness.scheduler.calls.account_ids) == 33
+
+
+def test_deferred_newcomer_is_called_while_another_still_downloads():
+    harness = Harness(0)
+    deferred_id = harness.add_account(is_sponsored=True)
+    for _ in range(3):
+        harness.run_for(1000, [deferred_id])
+        turn = harness.state.find_pending_turn(deferred_id)
+        harness.apply_request(deferred_id, commands.WithdrawTurn(turn.turn_id))
+        harness.apply_request(deferred_id, commands.JoinQueue())
+    downloading_id = harness.add_account(is_sponsored=True)
+    harness.run_for(3000, unready=[downloading_id])
+    harness.run_for(1000, [deferred_id], [downloading_id])
+    assert harness.state.is_deferred(deferred_id)
+    assert harness.state.find_pending_turn(deferred_id)

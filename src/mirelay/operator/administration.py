@@ -43,6 +43,7 @@ from mirelay.operator.monitoring.health import fetch_replica_health
 from mirelay.operator.preconditions import require_common_history, require_restorable_weights
 from mirelay.operator.recovery.key_epochs import commit_reissued_keys, reissue_member_keys
 from mirelay.protocol.commands import (
+    VOUCHER_DECODER,
     AcceptRestore,
     ActivateRules,
     ArchiveVersions,
@@ -277,8 +278,9 @@ class Operator:
         parameters = msgspec.convert({**asdict(previous), **values}, Parameters, strict=False)
         if parameters.interval_ms != previous.interval_ms and "slot_ms" not in values:
             slot_ms = compute_default_slot_ms(parameters, self.config.uplink_mbit_s)
-            parameters = msgspec.structs.replace(parameters, slot_ms=slot_ms)
+            parameters = msgspec.structs.replace(parameters, slot_ms=max(slot_ms, previous.slot_ms))
         if parameters == previous:
+            await self._renew_sponsorship()  # An interrupted command may have omitted it.
             return Change(revision, previous, parameters, None)
         check_parameter_rules(parameters)
         check_upload_size(parameters, self.config.turn_bytes)
@@ -294,8 +296,22 @@ class Operator:
             check_minimum_turn(parameters, load_minimum_turn_ms(self.directory))
         request = ChangeParameters(revision + 1, parameters, explanation)
         receipt = await self._submit_request(request)
+        await self._renew_sponsorship()
         warnings = (_DEPOSIT_WARNING,) if parameters.deposit > previous.deposit else ()
         return Change(request.revision, previous, parameters, receipt, warnings)
+
+    async def _renew_sponsorship(self) -> None:
+        """The public voucher has a fixed amount, which must be one deposit."""
+        async with self.connect() as client:
+            page, deposit = await client.get_network_page(), (await client.get_parameters()).deposit
+        if (offer := page.enrollment.sponsorship) is None or not page.sponsored_deposit_count:
+            return
+        if VOUCHER_DECODER.decode(offer.voucher.payload).amount != deposit:
+            offer = self.create_sponsorship(
+                deposit, page.sponsored_deposit_count, offer.max_hourly_count
+            )
+            enrollment = msgspec.structs.replace(page.enrollment, sponsorship=offer)
+            await self.set_enrollment(enrollment, page.enrollment_revision)
 
     async def change_recipe(
         self,

@@ -340,7 +340,9 @@ class ReplicaCore:
     def _advance_handover_policy(self, now_ms: int) -> Handover | None:
         if self.proposer is None or self._handover_policy is None:
             return None
-        return self._handover_policy.plan_handover(now_ms)
+        return self._handover_policy.plan_handover(
+            now_ms, self.proposer.rules_support.list_earlier_release_ids()
+        )
 
     def _complete_message(self, message: Message) -> Message:
         """Add the fields that consensus does not read."""

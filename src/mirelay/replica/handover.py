@@ -4,6 +4,7 @@ It only compares itself with its followers, so it stays if all are slow or no va
 """
 
 from collections import deque
+from collections.abc import Collection
 from enum import StrEnum
 from typing import NamedTuple
 
@@ -27,6 +28,7 @@ class Cause(StrEnum):
     SLOW = "this replica's link or disk is slow"
     VALIDATORS = "validators cannot reach this replica"
     REJECTED = "a peer whose log has replaced this replica refuses its entries"
+    RETIRED_RULES = "only the earlier release can commit until a majority has this one"
     STOP = "this replica is stopping"
 
 
@@ -50,15 +52,22 @@ class HandoverPolicy:
         self._retry_times_ms: dict[int, int] = {}
         self._commit_indexes = deque([0], _MAX_LAG_INTERVALS)
 
-    def plan_handover(self, now_ms: int) -> Handover | None:
-        """Start the handover that is due. Call it once in each report interval."""
+    def plan_handover(
+        self, now_ms: int, earlier_release_ids: Collection[int] = ()
+    ) -> Handover | None:
+        """Start the handover that is due. Call it once in each report interval.
+
+        `earlier_release_ids` are the peers that can commit under rules that this one cannot.
+        """
         self._commit_indexes.append(self._node.commit_index)
         candidates = self._list_candidates(now_ms)
         validator_count = self._health.count_validators(now_ms)
         connected = [item for item in candidates if item.validator_count > validator_count]
         faster = [item for item in candidates if self._is_significantly_faster(item, now_ms)]
+        earlier = [item for item in candidates if item.source in earlier_release_ids]
         is_past_min_term = now_ms - self._start_ms >= self._min_term_ms
         for cause, successors, is_allowed in (
+            (Cause.RETIRED_RULES, earlier, True),
             (Cause.VALIDATORS, connected, is_past_min_term or not validator_count),
             (Cause.SLOW, faster, is_past_min_term),
             (Cause.REJECTED, candidates if self._health.is_rejected else [], is_past_min_term),

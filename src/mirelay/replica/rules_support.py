@@ -7,7 +7,7 @@ from mirelay.ledger.state import LedgerState
 from mirelay.protocol.api import MAX_WAIT_MS
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Member, Role
-from mirelay.protocol.rules_versions import UpgradeRequiredError
+from mirelay.protocol.rules_versions import MIN_RULES_VERSION, UpgradeRequiredError
 
 # Two job polls. A member that is silent for longer may be starting with an earlier release.
 _REPORT_TIMEOUT_MS = 2 * MAX_WAIT_MS
@@ -47,6 +47,17 @@ class RulesSupport:
         replicas = [item for item in self._state.members.values() if item.role is Role.REPLICA]
         count = sum(self._max_versions.get(item, 0) >= rules_version for item in replicas)
         return count > len(replicas) // 2
+
+    def list_earlier_release_ids(self) -> list[int]:
+        """Return the replicas that must lead, because too few could follow an upgrade."""
+        state = self._state
+        if state.rules_version >= MIN_RULES_VERSION or self.has_majority_support(MIN_RULES_VERSION):
+            return []
+        return [
+            member.index
+            for member, version in self._max_versions.items()
+            if member.role is Role.REPLICA and state.rules_version <= version < MIN_RULES_VERSION
+        ]
 
     def require_support(self, rules_version: int, exempt_members: Collection[str] = ()) -> None:
         """Refuse an activation that would stop a replica or a validator, unless it is exempt."""

@@ -170,10 +170,12 @@ class CallList:
             candidates = [item for item in uncalled_ids if not self._presence.is_deferred(item)]
             if candidates:
                 break
+        count = DRAW_SIZE // 2 + self._skipped_count
+        sponsored_ids = self._presence.list_sponsored_accounts(count, time_ms)
         if not (candidates or self._state.pending_turns or len(self._calls) > self._skipped_count):
             candidates = uncalled_ids
-        count = DRAW_SIZE // 2 + self._skipped_count
-        if sponsored_ids := self._presence.list_sponsored_accounts(count, time_ms):
+            sponsored_ids = [item for item in sponsored_ids if item not in self._calls]
+        if sponsored_ids:
             candidates = [item for item in candidates if not self._state.is_sponsored(item)]
         funded, sponsored = (
             self._random.sample(items, min(missing_count, len(items)))

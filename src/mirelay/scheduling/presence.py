@@ -64,11 +64,18 @@ class PresenceTable:
     def _timeout_ms(self) -> int:
         return min(self._state.parameters.lease_ms, _MAX_PRESENCE_TIMEOUT_MS)
 
+    def _get_lease_ms(self, account_id: str) -> int:
+        """A member keeps the lease of its turn."""
+        state = self._state
+        turn = state.find_pending_turn(account_id)
+        return (state.get_terms(turn) if turn else state.parameters).lease_ms
+
     def record_poll(self, account_id: str, presence: Presence, time_ms: int) -> None:
         """Refuse a replayed poll, and a second device while the first one is active."""
         if refusal := find_poll_refusal(self._state, account_id, presence.client_version):
             raise refusal
-        lease_ms, timeout_ms = self._state.parameters.lease_ms, self._timeout_ms
+        lease_ms = self._get_lease_ms(account_id)
+        timeout_ms = min(lease_ms, _MAX_PRESENCE_TIMEOUT_MS)
         device = self._devices.get(account_id)
         if device is not None and device.presence.device_id != presence.device_id:
             # A waiting device polls less than once a lease.
@@ -106,7 +113,8 @@ class PresenceTable:
     def expect_poll(self, account_id: str, interval_ms: int) -> None:
         """Keep the account online until one lease after its next poll is due."""
         if device := self._devices.get(account_id):
-            device.offline_ms = device.last_poll_ms + interval_ms + self._timeout_ms
+            timeout_ms = min(self._get_lease_ms(account_id), _MAX_PRESENCE_TIMEOUT_MS)
+            device.offline_ms = device.last_poll_ms + interval_ms + timeout_ms
 
     def find_online_device(self, account_id: str, time_ms: int) -> Device | None:
         device = self._devices.get(account_id)

@@ -79,7 +79,9 @@ class SlotTable:
     def can_submit(self, turn_id: int) -> bool:
         """A member needs no slot of its own while no other has one."""
         start_ms = self.get_start_ms(turn_id)
-        return self._is_open and all(item >= start_ms for item in self._list_exclusive_starts())
+        return self._is_open and all(
+            item >= start_ms for item in self._get_exclusive_starts().values()
+        )
 
     def get_slot(self, turn_id: int) -> SlotState:
         is_current = self._head_version == self._state.head.version and turn_id in self._members
@@ -134,8 +136,11 @@ class SlotTable:
         if member.missed_version is None and self._has_slot_elapsed(turn.turn_id):
             member.missed_version, member.timeout_start_ms = self._head_version, self._clock.time_ms
 
+    def _get_slot_ms(self, turn_id: int) -> int:
+        return self._state.get_terms(self._state.turns[turn_id]).slot_ms
+
     def _has_slot_elapsed(self, turn_id: int) -> bool:
-        slot_ms = self._state.parameters.slot_ms
+        slot_ms = self._get_slot_ms(turn_id)
         extension_share = _EXTENSION_SHARE if self.failure_count < _FREQUENT_FAILURE_COUNT else 0
         return self._slot_time_ms >= max(
             self.get_start_ms(turn_id) + (1 + extension_share) * slot_ms,
@@ -173,12 +178,12 @@ class SlotTable:
             and self._state.is_head_or_parent(presence.weights_hash)
         )
 
-    def _list_exclusive_starts(self) -> list[int]:
-        return [
-            start_ms
+    def _get_exclusive_starts(self) -> dict[int, int]:
+        return {
+            turn_id: start_ms
             for turn_id, start_ms in self._start_times_ms.items()
             if turn_id in self._members and not self.has_missed_slot(turn_id)
-        ]
+        }
 
     def _start_slots(self) -> None:
         start_times_ms, time_ms = self._start_times_ms, self._slot_time_ms
@@ -189,8 +194,10 @@ class SlotTable:
         ]
         turn_ids.sort(key=self.has_missed_slot)
         divisor = min(2**self.failure_count, _MAX_SPACING_DIVISOR)
-        latest_start_ms = time_ms - self._state.parameters.slot_ms / divisor
-        while turn_ids and all(item <= latest_start_ms for item in self._list_exclusive_starts()):
+        while turn_ids and all(
+            start_ms <= time_ms - self._get_slot_ms(turn_id) / divisor
+            for turn_id, start_ms in self._get_exclusive_starts().items()
+        ):
             count = max(len(start_times_ms), 1)
             start_times_ms |= dict.fromkeys(turn_ids[:count], time_ms)
             del turn_ids[:count]

@@ -71,10 +71,12 @@ class VoucherFlows:
         charges: dict[str, Counter[str]] = defaultdict(Counter)
         for serial, amounts in paid.items():
             if shares := self._shares.get(serial):
-                total, amounts = amounts.total(), amounts & shares | format2_amounts[serial]
-                amounts += take_credits(shares - amounts, total - amounts.total())
-                # A voucher that replaces another can have a lower amount.
-                amounts[next(iter(shares))] += total - amounts.total()
+                own_amounts = amounts & shares | format2_amounts[serial]
+                excess = amounts - own_amounts
+                moved_amounts = take_credits(shares - own_amounts, excess.total())
+                # The payees keep the rest, which is positive if a replacement has a lower amount.
+                take_credits(excess, moved_amounts.total())
+                amounts = own_amounts + moved_amounts + excess
             for account_id, amount in amounts.items():
                 charges[account_id][serial] += amount
         return charges

@@ -10,7 +10,13 @@ from mirelay.consensus.log import LogReader
 from mirelay.protocol.entries import GENESIS_INDEX
 
 # A leader proposes nothing after an entry with one of these events until that entry is committed.
-_BARRIER_EVENT_TYPES = {"turn_submitted", "version_accepted", "turn_closed", "versions_archived"}
+_BARRIER_EVENT_TYPES = {
+    "turn_submitted",
+    "version_accepted",
+    "turn_closed",
+    "turn_deferred",
+    "versions_archived",
+}
 
 
 class _Event(msgspec.Struct):
