@@ -1,21 +1,22 @@
 """A processor in flush-to-zero mode computes the same child of version 0 (F1723)."""
 
-import torch
-from msgspec.structs import replace
+import dataclasses
 
-from mirelay.operator.genesis.creation import create_initial_model
+import torch
+
+from mirelay.operator.genesis import creation
 from mirelay.simulation.cluster.local import reserve_replicas
 from mirelay.weights.segment import create_child, encode_turn
-from mirelay.weights.snapshot import save_weights
 from tests.contributor.network import calibrate_once, create_specification
 
 
-def test_child_of_a_checkpoint_with_subnormals_has_one_hash(tmp_path):
-    (weights := calibrate_once().weights.copy()).parameters[:8] = 1e-42
-    save_weights(weights, checkpoint := tmp_path / "checkpoint")
+def test_child_of_a_version_0_with_subnormals_has_one_hash(tmp_path, monkeypatch):
+    """A checkpoint's dead channel has no gradient, so fitting keeps its subnormals."""
+    model = dataclasses.replace(calibrate_once(), weights=calibrate_once().weights.copy())
+    model.weights.parameters[:8] = 1e-42
+    monkeypatch.setattr(creation, "fit_initial_model", lambda *_: model)
     with reserve_replicas(1) as replicas:
-        specification = replace(create_specification(tmp_path, replicas), checkpoint=checkpoint)
-        parent = create_initial_model(specification).weights
+        parent = creation.create_initial_model(create_specification(tmp_path, replicas)).weights
     (trained := parent.copy()).parameters[8:] *= 1.01
     torch.set_flush_denormal(True)
     try:
