@@ -5,6 +5,7 @@ journal/pay-score.md compares the alternatives.
 
 import dataclasses
 import math
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -26,6 +27,7 @@ from mirelay.validation.delta_history import (
 from mirelay.validation.public_checks import interpolate_weights
 from mirelay.validation.public_limits import GateLimits
 from mirelay.validation.secret_gradient import SecretGradient, compute_secret_gradient
+from mirelay.validation.secret_sample import evaluate_parts
 from mirelay.weights.model_weights import FloatArray, Weights
 
 _SAMPLE_SIZE = 64
@@ -111,16 +113,26 @@ def measure_turn(
     collision_rate = 1 / len(whitened) - 1 / len(delta)
 
     def measure_slopes(origin: Weights, compute_losses: LossFunction, indices: Indices) -> Losses:
-        seed, masks, losses = int(generator.integers(1 << 62)), torch.Generator(), []
-        for scale in np.float32(-0.5), np.float32(0.5):
-            masks.manual_seed(seed)
-            parts = runner.map_batches(
-                dataclasses.replace(origin, parameters=origin.parameters + scale * delta),
-                runner.load_batches(secret_data, indices),
-                lambda model, batch: compute_losses(model, batch, masks),
-            )
-            losses.append(torch.cat(parts).double())
-        return (losses[0] - losses[1]).nan_to_num(0, 0, 0).numpy()
+        seed = int(generator.integers(1 << 62))
+
+        def compute_slopes(step: float, part: Indices) -> Losses:
+            masks, losses = torch.Generator(), []
+            for scale in np.float32(-step), np.float32(step):
+                masks.manual_seed(seed)
+                results = runner.map_batches(
+                    dataclasses.replace(origin, parameters=origin.parameters + scale * delta),
+                    runner.load_batches(secret_data, part),
+                    lambda model, batch: compute_losses(model, batch, masks),
+                )
+                losses.append(torch.cat(results).double())
+            return (losses[0] - losses[1]).nan_to_num(0, 0, 0).numpy()
+
+        # No gate has evaluated these weights, so their author can make the task raise on them.
+        try:
+            parts = evaluate_parts(partial(compute_slopes, 0.5), indices)
+        except Exception:  # noqa: BLE001 - Without the delta, an error is the validator's.
+            parts = evaluate_parts(partial(compute_slopes, 0.0), indices)
+        return np.concatenate([[0.0] if slopes is None else slopes for _, slopes in parts])
 
     # The few examples that a good model gets wrong have most of the variance, and a plain sample
     # can miss all of them (journal/bugs/F1250-standard-error-of-rare-errors.md).

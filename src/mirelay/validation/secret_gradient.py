@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -14,6 +15,7 @@ from mirelay.tasks.task import Batch, Dataset, Indices, LossFunction
 from mirelay.tasks.training.gradients import compute_gradients
 from mirelay.tasks.training.logits import transform_logits
 from mirelay.tasks.training.runner import ModelRunner
+from mirelay.validation.secret_sample import evaluate_parts
 from mirelay.weights.model_weights import FloatArray, Weights
 
 GRADIENT_INTERVAL = 8
@@ -71,6 +73,19 @@ def compute_secret_gradient(
     """`anchor` is the mean of the last `count_anchor_versions` versions."""
     example_count = example_count or count_gradient_examples(secret_data, version)
     indices = generator.permutation(len(secret_data))[:example_count]
+    try:
+        return _compute_gradient(runner, anchor, secret_data, indices)
+    except Exception:  # A gate can miss the few examples on which a version makes the task raise.
+        parts = evaluate_parts(partial(runner.compute_losses, anchor, secret_data), indices)
+        usable_indices = np.concatenate([part for part, losses in parts if losses is not None])
+        if len(usable_indices) == len(indices):
+            raise
+        return _compute_gradient(runner, anchor, secret_data, usable_indices)
+
+
+def _compute_gradient(
+    runner: ModelRunner, anchor: Weights, secret_data: Dataset, indices: Indices
+) -> SecretGradient:
     arguments, losses = (runner, anchor, secret_data, indices), list[float]()
     compute_losses = fit_calibrated_loss(*arguments)
     gradient = compute_mean_gradient(*arguments, compute_losses, losses.extend)
