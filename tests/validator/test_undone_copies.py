@@ -2,9 +2,13 @@
 
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
+import torch
 from msgspec.structs import replace
 
+from mirelay.tasks.metric.factor import create_diagonal_factor
+from mirelay.tasks.metric.metric import Metric, TensorMetric
 from mirelay.validator.copies import CopySources
 from tests.validator import test_audits
 
@@ -67,3 +71,24 @@ async def test_no_undone_delta_stops_the_chain_for_good(chain, refusal_count, ex
     assert [
         await is_refused(chain, item, refusal_count=refusal_count) for item in deltas
     ] == expected
+
+
+async def test_padding_in_flat_directions_hides_no_copy(chain):
+    curvatures = np.ones(len(chain.draw_delta()), np.float32)
+    curvatures[::16] = 1e-4
+    columns = create_diagonal_factor(torch.from_numpy(curvatures))
+    chain.metric = Metric(chain.runner.manifest, {"weight": TensorMetric(columns=columns)})
+    *_, delta = chain.append_versions(8)
+    chain.revert_version(8)
+    padding = chain.draw_delta() / np.sqrt(curvatures)
+    assert await is_refused(chain, delta + padding)
+    assert not await is_refused(chain, chain.draw_delta() + padding)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="F1711: enough padding lowers every cosine"
+)
+async def test_copy_inside_three_times_as_much_noise_is_refused(chain):
+    *_, delta = chain.append_versions(8)
+    chain.revert_version(8)
+    assert await is_refused(chain, delta + 3 * chain.draw_delta())

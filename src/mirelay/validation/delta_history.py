@@ -34,7 +34,7 @@ _SCHEMA = """
     CREATE INDEX IF NOT EXISTS unread ON deltas (version) WHERE signature IS NULL;
     CREATE INDEX IF NOT EXISTS undone ON deltas (version) WHERE is_undone = 1;
     CREATE TABLE IF NOT EXISTS directions (
-        version, power, checksum, direction, PRIMARY KEY (version, power)
+        version INTEGER, power REAL, checksum, direction, PRIMARY KEY (version, power)
     );
 """
 

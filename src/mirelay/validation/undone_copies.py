@@ -5,6 +5,7 @@ journal/bugs/F1711-undone-delta-returns.md has the measurements behind the const
 
 import math
 from collections.abc import Collection, Iterable
+from typing import NamedTuple
 
 import numpy as np
 
@@ -13,7 +14,7 @@ from mirelay.validation.delta_history import FILTERED_POWER, WHITENED_POWER, Del
 from mirelay.weights.model_weights import Array, FloatArray
 
 _MIN_LIMIT, _MAX_LIMIT = 0.5, 0.9  # Of a cosine. An encoded replay exceeds both.
-_MAX_WHITENED_COSINE = 0.95
+_MAX_SINGLE_COSINE = 0.95
 _MEDIAN_FACTOR = 2.5
 _BASELINE_VERSION_COUNT, _MIN_BASELINE_COUNT = 16, 4
 _RIDGE = 0.001
@@ -27,8 +28,41 @@ def list_baseline_versions(history: DeltaHistory, parent_version: int) -> range:
     return history.list_recent_versions(parent_version - 1)[:_BASELINE_VERSION_COUNT]
 
 
+class _Comparison(NamedTuple):
+    """The sketches of deltas times one power of the metric."""
+
+    direction: FloatArray
+    undone: dict[int, FloatArray]
+    baseline: dict[int, FloatArray]  # Of other recent versions.
+
+    def compute_cosine(self, foreign: Collection[int], own: Collection[int]) -> float:
+        """With the part of the span of `foreign` that is orthogonal to the span of `own`."""
+        share = self._compute_explained_share([*own, *foreign]) - self._compute_explained_share(own)
+        return math.sqrt(max(share, 0))
+
+    def compute_limit(self, versions: Iterable[int]) -> float:
+        """The limit follows the cosine of each accepted delta with the span of the others."""
+        if len(rows := [*self.baseline.values(), *self._list_rows(versions)]) < _MIN_BASELINE_COUNT:
+            return math.inf
+        residuals = 1 / np.linalg.inv(_compute_gram(np.array(rows))).diagonal()
+        return max(_MEDIAN_FACTOR * math.sqrt(max(1 - float(np.median(residuals)), 0)), _MIN_LIMIT)
+
+    def _compute_explained_share(self, versions: Iterable[int]) -> float:
+        if not (rows := self._list_rows(versions)):
+            return 0.0
+        products = (basis := np.array(rows)) @ self.direction
+        return float(products @ np.linalg.solve(_compute_gram(basis), products))
+
+    def _list_rows(self, versions: Iterable[int]) -> list[FloatArray]:
+        return [self.undone[version] for version in versions if version in self.undone]
+
+
 class UndoneCopyTest:
-    """Compares one delta with the `versions` that are undone and nearest to it."""
+    """Compares one delta with the `versions` that are undone and nearest to it.
+
+    Honest deltas are nearly orthogonal in the flat directions, which the filter amplifies. Padding
+    in those directions changes neither the model's outputs nor, by much, the whitened delta.
+    """
 
     def __init__(
         self,
@@ -39,52 +73,39 @@ class UndoneCopyTest:
         refusal_count: int,
     ) -> None:
         self._refusal_count = refusal_count
-        sketch = history.create_sketch(metric, delta, (FILTERED_POWER, WHITENED_POWER))
         cosines = history.find_nearest_undone(history.create_signature(delta), parent_version)
         self.versions = sorted(cosines)
-        # Honest deltas are nearly orthogonal in the flat directions, which the filter amplifies.
-        self._filtered = sketch.directions[FILTERED_POWER]
-        self._directions = history.load_directions(self.versions, FILTERED_POWER)
-        recent = list_baseline_versions(history, parent_version)
-        self._baseline = history.load_directions(recent, FILTERED_POWER) | self._directions
-        # Padding in those directions changes neither the model's outputs nor the whitened delta.
-        whitened = history.load_directions(self.versions, WHITENED_POWER)
+        recent = set(list_baseline_versions(history, parent_version)).difference(cosines)
+        sketch = history.create_sketch(metric, delta, (FILTERED_POWER, WHITENED_POWER))
+        self._filtered, self._whitened = (
+            _Comparison(
+                direction,
+                history.load_directions(self.versions, power),
+                history.load_directions(sorted(recent), power),
+            )
+            for power, direction in sketch.directions.items()
+        )
+        # A signature stands in for a direction that has been deleted and not yet recomputed.
         self._cosines = cosines | {
-            version: abs(float(direction @ sketch.directions[WHITENED_POWER]))
-            for version, direction in whitened.items()
+            version: abs(float(row @ self._whitened.direction))
+            for version, row in self._whitened.undone.items()
         }
 
     def is_copy(self, foreign_versions: Collection[int], own_versions: Collection[int]) -> bool:
         """Return whether `foreign_versions` explain the delta, beyond what `own_versions` do."""
         if self._refusal_count >= _MAX_REFUSAL_COUNT:
             return False
-        own_share = self._compute_explained_share(own_versions)
-        share = self._compute_explained_share([*own_versions, *foreign_versions]) - own_share
-        cosine = math.sqrt(max(share, 0))
-        if cosine > self._compute_limit([*own_versions, *foreign_versions]):
-            return True
+        for comparison, max_limit in (self._filtered, _MAX_LIMIT), (self._whitened, math.inf):
+            limit = max_limit
+            if self._refusal_count < _STALLED_REFUSAL_COUNT:
+                limit = min(limit, comparison.compute_limit([*own_versions, *foreign_versions]))
+            if comparison.compute_cosine(foreign_versions, own_versions) > limit:
+                return True
         foreign_cosine, own_cosine = (
             max((self._cosines[version] for version in versions), default=0)
             for versions in (foreign_versions, own_versions)
         )
-        return foreign_cosine > max(_MAX_WHITENED_COSINE, own_cosine)
-
-    def _compute_explained_share(self, versions: Iterable[int]) -> float:
-        rows = [self._directions[version] for version in versions if version in self._directions]
-        if not rows:
-            return 0.0
-        products = (basis := np.array(rows)) @ self._filtered
-        return float(products @ np.linalg.solve(_compute_gram(basis), products))
-
-    def _compute_limit(self, turn_versions: Collection[int]) -> float:
-        """The limit follows the cosine of each accepted delta with the span of the others."""
-        excluded = set(self.versions).difference(turn_versions)
-        rows = [row for version, row in self._baseline.items() if version not in excluded]
-        if len(rows) < _MIN_BASELINE_COUNT or self._refusal_count >= _STALLED_REFUSAL_COUNT:
-            return _MAX_LIMIT
-        residuals = 1 / np.linalg.inv(_compute_gram(np.array(rows))).diagonal()
-        median = math.sqrt(max(1 - float(np.median(residuals)), 0))
-        return min(max(_MEDIAN_FACTOR * median, _MIN_LIMIT), _MAX_LIMIT)
+        return foreign_cosine > max(_MAX_SINGLE_COSINE, own_cosine)
 
 
 def _compute_gram(basis: FloatArray) -> Array:
