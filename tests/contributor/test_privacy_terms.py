@@ -1,9 +1,11 @@
 """What a contributor does about the recipe's `epsilon` (F1743, F1839)."""
 
+import asyncio
 import importlib.util
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from mirelay.cli.sessions import Session
 from mirelay.contributor.examples import UsedExamples
@@ -12,6 +14,7 @@ from mirelay.contributor.submission import SelfCheckError
 from mirelay.contributor.terms import TermsError
 from mirelay.protocol.network import RecipeRecord
 from mirelay.tasks.task import TaskError
+from tests.contributor.network import TIMEOUT_S, run_validator
 from tests.contributor.scripted import ScriptedContributor
 
 
@@ -72,7 +75,8 @@ async def test_upload_of_a_failed_turn_spends_its_examples(network, set_epsilon,
 
 
 @pytest.fixture
-def lacks_opendp(monkeypatch, set_epsilon):
+async def lacks_opendp(network, monkeypatch, set_epsilon):
+    await network.contribute(await network.create_account("first"))  # Its validator has started.
     find_spec = importlib.util.find_spec
     monkeypatch.setattr(
         importlib.util,
@@ -85,3 +89,10 @@ def lacks_opendp(monkeypatch, set_epsilon):
 async def test_missing_extra_is_reported_before_the_ticket(network, lacks_opendp):
     with pytest.raises(TaskError, match="requires opendp"):
         await start_session(await network.create_account())
+
+
+async def test_validator_without_the_extra_does_not_start(network, lacks_opendp):
+    directory = network.directory / "other-validator"
+    config = replace(network.validator_config, data_directory=directory)
+    with pytest.raises(TaskError, match="requires opendp"):
+        await asyncio.wait_for(run_validator(config), TIMEOUT_S)

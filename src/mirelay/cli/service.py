@@ -12,7 +12,7 @@ import click
 
 from mirelay.cli.client_options import directory_option
 from mirelay.cli.common import json_option, print_result, run_command
-from mirelay.cli.work_options import add_turn_options, add_work_options
+from mirelay.cli.work_options import add_turn_options, add_work_options, privacy_option
 from mirelay.contributor.service import settings as service_files
 from mirelay.contributor.service.managers import ServiceError, create_manager
 from mirelay.contributor.state import StateDirectory
@@ -20,7 +20,7 @@ from mirelay.protocol.network import TaskSpecification
 
 _MAX_LOG_BYTES = 1 << 20
 _STORED_VARIABLE = re.compile(
-    r"MIRELAY_(?!PASSPHRASE|DIRECTORY)\w+|\w+_(NUM|MAXIMUM)_THREADS|(?i:(https|no)_proxy)"
+    r"MIRELAY_(?!PASSPHRASE|DIRECTORY)\w+|\w+_(NUM|MAXIMUM)_THREADS|(?i:(https?|no)_proxy)"
     r"|HF_(HOME|ENDPOINT|HUB_\w+)|XDG_CACHE_HOME|SSL_CERT_FILE|PYTHONPATH"
 )
 
@@ -38,6 +38,7 @@ def service() -> None:
     metavar="FROM-TO",
     help="Start turns only in this range of local time, such as 22:00-07:00.",
 )
+@privacy_option
 @add_turn_options
 @add_work_options
 @click.pass_context
@@ -46,6 +47,7 @@ def install(
     /,
     data: Path,
     hours: service_files.Hours,
+    accept_weaker_privacy: bool,
     allow_battery: bool,
     max_deposit: int | None,
     include: tuple[str, ...],
@@ -78,6 +80,7 @@ def install(
             rollback.callback(manager.install_service)
         with directory.lock_device() as device:
             session = Session(device, data, task, create_limits(**limits))
+            session.accepts_weaker_privacy = accept_weaker_privacy
             session.prepare_contribution(
                 max_deposit, None if is_installed else select_data, can_resume_turn=False
             )

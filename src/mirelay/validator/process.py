@@ -32,6 +32,7 @@ from mirelay.protocol.signing import SigningKey
 from mirelay.storage.files import lock_directory
 from mirelay.storage.keys import load_key
 from mirelay.tasks.compute.heap import retain_freed_memory
+from mirelay.tasks.pretrained.extras import require_network_extras
 from mirelay.tasks.task import TaskError
 from mirelay.validator.audits import Auditor
 from mirelay.validator.connection import (
@@ -219,7 +220,9 @@ class _Validator:
         while True:
             async with _suppress_transient_error("Loading the secret dataset"):
                 secret_data_hash = (await client.get_status()).secret_data_hash
+                task_name = (await client.get_genesis()).task.name
                 try:
+                    require_network_extras(task_name, (await client.get_recipe()).epsilon)
                     await self._gate_worker.load_secret(secret_data_hash)
                     return await worker.load_secret(secret_data_hash)
                 except (ConfigError, TaskError) as error:
