@@ -5,3 +5,6 @@
 **Salvaged log.** After an account's second refusal and a salvage, `backup create --offline` demanded a segment that every replica had deleted.
 `turn_deferred` releases segments, but was missing from the events that show an entry to be committed. It is now among them, at no cost. The test is
 `tests/replica/test_commit_index.py`.
+
+**S3.** One unanswered request stalled `mirror publish --follow` for an hour, because obstore's only timeout had to suffice for the largest object. Each request, page and
+chunk now has 60 s, and an upload has its size at 50 kB/s more. A slower link fails. The test is `test_unanswered_request_times_out` in `tests/operator/test_object_store.py`.

@@ -7,9 +7,9 @@ default of 4.8 s.
 
 **Cause.** The slots and the members' presence read the current parameters. `set` recomputed the default slot whenever the interval changed.
 
-**Fix.** Both use the terms of the member's turn. `set` keeps the longer of the previous slot and the new default.
+**Fix.** Both use the terms of the member's turn. `set` keeps a slot that is longer than the default.
 
-**Cost.** A shorter interval no longer shortens the slot, unless the command names `slot_ms`.
+**Cost.** A shorter interval no longer shortens such a slot, unless the command names `slot_ms`.
 
 **Test.** `test_member_keeps_the_slot_and_the_lease_of_its_turn` in `tests/scheduling/test_changed_terms.py`, and the last test of
 `tests/end_to_end/test_join_link.py`.

@@ -27,3 +27,9 @@ Mirrors and previous URLs get one attempt, with a client's timeouts. That also c
 If both stores are replaced at once with `--accept-data-loss`, files that the old URLs do not supply stay only in the old stores.
 
 **Tests.** `end_to_end/test_lost_archive.py`, `test_archive_damage.py`, `test_archive_outages.py` and `operator/test_object_store.py`.
+
+## One server or one disk
+
+An independent, model-run test of connectors archived to two buckets of one MinIO server. The replica deleted its copies, and the loss of that server's disk lost the versions.
+Two stores with one endpoint, and two partitions of one disk, are now refused. Two buckets of AWS itself still pass. An operator with two buckets of another provider
+needs a second provider or a directory. Two endpoints of one machine, and two logical volumes of one disk, cannot be told apart. The tests are in `tests/operator/test_object_store.py`.

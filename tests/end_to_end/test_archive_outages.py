@@ -85,6 +85,27 @@ async def test_unreadable_copy_is_not_lost(network, tmp_path, monkeypatch):
             await accept_loss(network, stores)
 
 
+async def test_unreadable_copy_does_not_block_the_repair_of_others(network, tmp_path, monkeypatch):
+    async with serve_archive(tmp_path / "store", monkeypatch) as stores:
+        keys = await archive_segments(network, stores)
+        store, second_store = stores.values()
+        for key in keys:
+            await store.delete_object(key)
+        download_object = second_store.download_object
+
+        async def download_or_fail(requested_key, path):
+            if requested_key == keys[0]:
+                raise OSError("Damaged object")
+            await download_object(requested_key, path)
+
+        second_store.download_object = download_or_fail
+        monkeypatch.setattr(mirrors, "MIRROR_TIMEOUT_S", 0)
+        with pytest.raises(OSError, match="Damaged object"):
+            await accept_loss(network, stores)
+        assert [await store.contains(key) for key in keys] == [False] + [True] * (len(keys) - 1)
+        assert len(keys) > 1
+
+
 async def test_mirror_supplies_a_file_that_both_stores_have_lost(network, tmp_path, monkeypatch):
     async with (
         serve_archive(directory := tmp_path / "store", monkeypatch) as stores,

@@ -99,6 +99,7 @@ async def test_pending_withdrawal_of_an_earlier_release_applies_once_and_sends_n
     await join_network(account, network.invite, network.operator.issue_voucher(50))
     request = WithdrawCredits(20, "mina@example.org")
     account.write_file("withdrawal.json", _PendingWithdrawal(request, 20))
+    assert (account.path / "withdrawal.json").stat().st_mode & 0o777 == 0o600
     if is_applied:
         await commit_request(network, account.load_key(), request)
     await withdraw_credits(account, 20, "mina@example.org")

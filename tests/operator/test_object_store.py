@@ -1,6 +1,7 @@
 """`ObjectStore` against the documented answers of S3, and the independence of two stores."""
 
 import os
+import socket
 
 import pytest
 from aiohttp import web
@@ -8,6 +9,7 @@ from aiohttp.test_utils import TestServer
 from click.testing import CliRunner
 
 from mirelay.cli.mirror import mirror
+from mirelay.operator.stores import object_store
 from mirelay.operator.stores.archiving import archive_versions
 from mirelay.operator.stores.object_store import ObjectStore
 from tests.support.object_stores import serve_archive
@@ -89,3 +91,33 @@ def test_command_with_one_store_is_refused():
     arguments = ["archive", "store", "--url", "https://archive.invalid", "--keep", "1"]
     result = CliRunner().invoke(mirror, arguments)
     assert result.exit_code == 2 and "the only copy" in result.output
+
+
+async def test_two_buckets_of_one_server_are_refused(requests):
+    url = os.environ["AWS_ENDPOINT"]
+    stores = {f"{url}/{name}": ObjectStore(f"s3://{name}") for name in ("first", "second")}
+    with pytest.raises(ValueError, match="both are in the server"):
+        await archive_versions(None, stores, 1)
+
+
+def test_partition_belongs_to_its_disk(tmp_path, monkeypatch):
+    (partition := tmp_path / "sda" / "sda2").mkdir(parents=True)
+    (partition / "partition").write_text("2")
+    device = tmp_path.stat().st_dev
+    (tmp_path / f"{os.major(device)}:{os.minor(device)}").symlink_to(partition)
+    monkeypatch.setattr(object_store, "_BLOCK_DEVICES", tmp_path, raising=False)
+    assert ObjectStore(str(tmp_path)).get_failure_domain() == "disk sda"
+
+
+@pytest.mark.parametrize(
+    "operation", ["contains", "list_sizes", "upload_object", "download_object"]
+)
+async def test_unanswered_request_times_out(requests, monkeypatch, tmp_path, operation):
+    monkeypatch.setattr(object_store, "_SILENCE_TIMEOUT_S", 0.1)
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        monkeypatch.setenv("AWS_ENDPOINT", f"http://127.0.0.1:{server.getsockname()[1]}")
+        arguments = {"upload_object": [b""], "download_object": [tmp_path / "file"]}
+        with pytest.raises(OSError, match="did not answer in time"):
+            await getattr(ObjectStore("s3://models"), operation)(
+                "key", *arguments.get(operation, [])
+            )

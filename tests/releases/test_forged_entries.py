@@ -10,7 +10,8 @@ from mirelay.ledger.rules.settlement import close_turn
 from mirelay.ledger.verification import LedgerVerificationError, verify_ledger
 from mirelay.operator.configuration.layout import NetworkLayout
 from mirelay.protocol.entries import HeadStatement
-from mirelay.protocol.events import Transfer
+from mirelay.protocol.events import MemberReplaced, Transfer
+from mirelay.protocol.network import Member, Role
 from mirelay.protocol.records import Outcome
 from mirelay.protocol.signing import Purpose
 from mirelay.storage.keys import load_key
@@ -91,3 +92,18 @@ def test_second_payment_of_one_reward_fails(forger):
     transfer = Transfer(f"reserved:{turn.turn_id}", turn.account_id, 100)
     with pytest.raises(LedgerVerificationError, match="the source holds 0"):
         forger.verify_entry(LATE_TIME_MS, [*forger.create_payment("audited"), transfer])
+
+
+def test_key_that_the_operator_did_not_request_fails(forger):
+    member = Member(Role.REPLICA, 1, 1, "a" * 64, "https://127.0.0.1:1", "https://127.0.0.1:2")
+    with pytest.raises(LedgerVerificationError, match="without a request of the operator"):
+        forger.verify_entry(LATE_TIME_MS, [MemberReplaced(member)])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="F1721: retired rules are gone"
+)
+def test_transfer_that_a_replica_forged_fails(forger):
+    with pytest.raises(LedgerVerificationError):
+        transfer = Transfer("reward_pool", forger.turns["audited"].account_id, 1)
+        forger.verify_entry(LATE_TIME_MS, [transfer])

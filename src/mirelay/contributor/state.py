@@ -166,7 +166,7 @@ class StateDirectory:
             raise StateError(f"Cannot read {self.path / name}: {error}") from error
 
     def write_file(self, name: str, content: StateFile) -> None:
-        write_file_atomically(self.path / name, msgspec.json.encode(content) + b"\n")
+        write_file_atomically(self.path / name, msgspec.json.encode(content) + b"\n", mode=0o600)
 
     def remove_file(self, name: str) -> None:
         (self.path / name).unlink(missing_ok=True)

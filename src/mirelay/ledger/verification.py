@@ -10,7 +10,7 @@ from mirelay.format1.replay import Replay
 from mirelay.ledger.books import LedgerInvariantError
 from mirelay.ledger.machine import Ledger
 from mirelay.protocol.api import Books
-from mirelay.protocol.commands import CreateNetwork
+from mirelay.protocol.commands import REQUEST_DECODER, CreateNetwork, ReplaceMember, Request
 from mirelay.protocol.entries import (
     GENESIS_PREVIOUS_HASH,
     HEAD_STATEMENT_DECODER,
@@ -19,6 +19,7 @@ from mirelay.protocol.entries import (
     decode_entry,
 )
 from mirelay.protocol.errors import RequestError
+from mirelay.protocol.events import MemberReplaced
 from mirelay.protocol.network import Role
 from mirelay.protocol.rules_versions import UpgradeRequiredError
 from mirelay.protocol.signing import Purpose, SignedMessage
@@ -103,7 +104,9 @@ def verify_ledger(lines: Iterable[bytes]) -> VerificationSummary:
             if (ledger.state.rules_version if ledger else entry.rules_version) == 1:
                 _check_format_1(format1_replay, entry)
             elif ledger is not None:
-                retired_count += ledger.has_retired_rules
+                if ledger.has_retired_rules:
+                    retired_count += 1
+                    _require_signed_replacements(ledger, entry)
                 signatures.add_entry(line_number, ledger.state.network_id, entry)
             ledger = _apply_entry(ledger, entry)
             if is_signed := "signed_head" in stored_entry:
@@ -152,6 +155,30 @@ def _check_format_1(replay: Replay, entry: LedgerEntry) -> None:
         )
     if entry.format_version > 1 and entry.rules_version == 1:
         replay.append_fee_entry(entry.body)
+
+
+def _require_signed_replacements(ledger: Ledger, entry: LedgerEntry) -> None:
+    """Stored events are not decided again, and one that names a new key would sign any history."""
+    for event in entry.events:
+        if isinstance(event, MemberReplaced) and not any(
+            isinstance(request := _decode_request(command), ReplaceMember)
+            and request.member == event.member
+            for command in entry.commands
+            if isinstance(command, SignedMessage)
+            and command.signer == ledger.state.genesis.operator_key
+        ):
+            raise LedgerVerificationError(
+                f"Entry {entry.index} replaces {event.member.role} {event.member.index} without "
+                "a request of the operator."
+            )
+
+
+def _decode_request(message: SignedMessage) -> Request | None:
+    """Return None for a request that only retired rules have."""
+    try:
+        return REQUEST_DECODER.decode(message.payload)
+    except msgspec.DecodeError:
+        return None
 
 
 def _apply_entry(ledger: Ledger | None, entry: LedgerEntry) -> Ledger:

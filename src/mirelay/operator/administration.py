@@ -278,7 +278,9 @@ class Operator:
         parameters = msgspec.convert({**asdict(previous), **values}, Parameters, strict=False)
         if parameters.interval_ms != previous.interval_ms and "slot_ms" not in values:
             slot_ms = compute_default_slot_ms(parameters, self.config.uplink_mbit_s)
-            parameters = msgspec.structs.replace(parameters, slot_ms=max(slot_ms, previous.slot_ms))
+            if previous.slot_ms > compute_default_slot_ms(previous, self.config.uplink_mbit_s):
+                slot_ms = max(slot_ms, previous.slot_ms)  # The operator or `init` chose it.
+            parameters = msgspec.structs.replace(parameters, slot_ms=slot_ms)
         if parameters == previous:
             await self._renew_sponsorship()  # An interrupted command may have omitted it.
             return Change(revision, previous, parameters, None)

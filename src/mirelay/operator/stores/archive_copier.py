@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import secrets
 import tempfile
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -37,6 +38,7 @@ class ArchiveCopier:
     ) -> None:
         self.uploaded_count = 0
         self.lost_keys: list[str] = []
+        self.read_errors: list[str] = []  # Of files that may be intact in a store that answers.
         self._client = client
         self._stored_sizes = stored_sizes
         self._archived_count = archived_count
@@ -78,21 +80,24 @@ class ArchiveCopier:
             return True
         with tempfile.TemporaryDirectory() as directory:
             source_path, copy_path = Path(directory, "source"), Path(directory, "copy")
-            intact_stores, read_error = [], None
+            intact_stores, read_errors = [], {}
             for store in listed_stores:
                 try:
                     await _verify_object(store, file, copy_path)
                 except (OSError, ValueError) as error:
                     _logger.warning("%s", error)
-                    read_error = error if isinstance(error, OSError) else read_error
+                    if isinstance(error, OSError):
+                        read_errors[store] = error
                 else:
                     await store.sync_object(file.key)  # Its writer may have been killed first.
                     await asyncio.to_thread(copy_path.replace, source_path)
                     intact_stores.append(store)
             if not intact_stores and not await fetch_file(file, source_path):
-                if read_error:
-                    raise read_error
-                self.lost_keys.append(file.key)
+                for store, read_error in read_errors.items():
+                    await _require_readable_store(store, copy_path)
+                    self.read_errors.append(f"{file.key}: {read_error}")
+                if not read_errors:
+                    self.lost_keys.append(file.key)
                 return False
             for store, sizes in self._stored_sizes.items():
                 if store not in intact_stores:
@@ -119,6 +124,15 @@ class ArchiveCopier:
             except FileRefusedError:
                 return False
         return await _download_file(file, path)
+
+
+async def _require_readable_store(store: ObjectStore, path: Path) -> None:
+    key = f"v1/probes/{secrets.token_hex(16)}"
+    await store.upload_object(key, key.encode())
+    try:
+        await store.download_object(key, path)
+    finally:
+        await store.delete_object(key)
 
 
 async def _download_file(file: PublicFile, path: Path) -> bool:

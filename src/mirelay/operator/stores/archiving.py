@@ -87,6 +87,12 @@ async def archive_versions(
         async for version in iterate_versions(client, archived_count, stop + 1):
             number = version.version
             await copier.copy_checkpoint(version)
+            if copier.read_errors:
+                raise OSError(
+                    "The other archived files are repaired, and nothing more was archived. If a "
+                    "store keeps failing on one of these, delete it there, so that it counts as "
+                    "lost:\n" + "\n".join(copier.read_errors)
+                )
             if copier.lost_keys and not is_loss_accepted:
                 raise ValueError(
                     f"{len(copier.lost_keys)} archived files are missing or corrupt in both "
@@ -136,7 +142,7 @@ async def _check_stores(stores: Mapping[str, ObjectStore]) -> None:
         message = f"{store.location} and {other.location} are not independent stores"
         if (domain := store.get_failure_domain()) == other.get_failure_domain():
             raise ValueError(
-                f"{message}: both are in {domain}. Use another disk or another bucket name."
+                f"{message}: both are in {domain}. Use another disk, server or bucket."
             )
         token = secrets.token_hex(16)
         key = f"v1/probes/{token}"

@@ -3,18 +3,25 @@
 import asyncio
 import logging
 import os
-from collections.abc import Iterator
+from collections.abc import Awaitable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from obstore.exceptions import BaseError, PermissionDeniedError
 from obstore.store import LocalStore, S3Store
 
 from mirelay.client.transfers import count_stored_bytes
+from mirelay.protocol.types import T
 from mirelay.storage.files import create_directory, fsync_directory, fsync_file
 
 # The timeout covers a whole object. Some S3-compatible stores lack the bulk deletion.
 _DEFAULT_VARIABLES = {"AWS_TIMEOUT": "1h", "AWS_DISABLE_BULK_DELETE": "true"}
+_ENDPOINT_VARIABLES = ("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT")
+_BLOCK_DEVICES = Path("/sys/dev/block")
+_SILENCE_TIMEOUT_S = 60.0
+_MIN_UPLOAD_BYTES_PER_S = 50_000
+_CHUNK_BYTES = 1 << 20
 _MAX_SINGLE_PUT_BYTES = 5 * 10**9  # The limit of S3.
 
 _logger = logging.getLogger(__name__)
@@ -29,10 +36,11 @@ class ObjectStore:
     def __init__(self, location: str, variable_prefix: str = "") -> None:
         self.location = location
         self._directory: Path | None = None
+        self._endpoint: str | None = None
         self._store: S3Store | LocalStore
         with self._report_errors():
             if location.startswith("s3://"):
-                self._store = _open_bucket(location, variable_prefix)
+                self._store, self._endpoint = _open_bucket(location, variable_prefix)
             elif "://" in location or not location:
                 raise ValueError(f"Expected s3://BUCKET/PREFIX or a directory, got {location!r}.")
             else:
@@ -41,23 +49,32 @@ class ObjectStore:
                 self._store = LocalStore(self._directory)
 
     def get_failure_domain(self) -> str:
-        """Return the name of the bucket or file system whose loss destroys this store."""
+        """Return the name of the server, bucket or disk whose loss destroys this store."""
+        if self._endpoint:
+            return f"the server {urlsplit(self._endpoint).netloc.lower()}"
         if isinstance(self._store, S3Store):
             return f"bucket {self._store.config['bucket']}"
-        return f"file system {Path(self.location).stat().st_dev}"
+        device = Path(self.location).stat().st_dev
+        path = _BLOCK_DEVICES / f"{os.major(device)}:{os.minor(device)}"
+        if not path.exists():  # Not Linux, or no block device.
+            return f"file system {device}"
+        path = path.resolve()
+        return f"disk {path.parent.name if (path / 'partition').exists() else path.name}"
 
     async def contains(self, key: str) -> bool:
         # S3 answers 403 for an absent key to a user who may not list the bucket.
         with self._report_errors(), suppress(FileNotFoundError, PermissionDeniedError):
-            await self._store.head_async(key)
+            await _limit_wait(self._store.head_async(key))
             return True
         return False
 
     async def list_sizes(self, prefix: str) -> dict[str, int]:
         """Return the size of each object below the directory `prefix`, by key."""
         with self._report_errors():
-            pages = self._store.list(prefix)
-            return {item["path"]: item["size"] async for page in pages for item in page}
+            pages, sizes = aiter(self._store.list(prefix)), dict[str, int]()
+            while page := await _limit_wait(anext(pages, None)):
+                sizes |= {item["path"]: item["size"] for item in page}
+            return sizes
 
     async def upload_object(self, key: str, source: Path | bytes) -> None:
         """The object appears atomically, and is durable on return."""
@@ -65,7 +82,8 @@ class ObjectStore:
         size_bytes = count_stored_bytes(source) if isinstance(source, Path) else len(source)
         is_multipart = size_bytes > _MAX_SINGLE_PUT_BYTES
         with self._report_errors():
-            await self._store.put_async(key, source, use_multipart=is_multipart)
+            upload = self._store.put_async(key, source, use_multipart=is_multipart)
+            await _limit_wait(upload, size_bytes / _MIN_UPLOAD_BYTES_PER_S)
         await self.sync_object(key)
 
     async def sync_object(self, key: str) -> None:
@@ -75,14 +93,15 @@ class ObjectStore:
 
     async def download_object(self, key: str, path: Path) -> None:
         with self._report_errors(), await asyncio.to_thread(path.open, "wb") as file:
-            async for chunk in await self._store.get_async(key):
+            chunks = (await _limit_wait(self._store.get_async(key))).stream(_CHUNK_BYTES)
+            while chunk := await _limit_wait(anext(chunks, None)):
                 await asyncio.to_thread(file.write, chunk)
 
     async def delete_object(self, key: str) -> None:
         """A failure is only logged, because the remaining object costs nothing but space."""
         try:
             with self._report_errors(), suppress(FileNotFoundError):
-                await self._store.delete_async(key)
+                await _limit_wait(self._store.delete_async(key))
         except OSError as error:
             _logger.warning("Cannot delete %s. %s", key, error)
 
@@ -90,13 +109,20 @@ class ObjectStore:
     def _report_errors(self) -> Iterator[None]:
         try:
             yield
+        except TimeoutError as error:
+            raise OSError(f"Cannot access {self.location}: it did not answer in time.") from error
         except (BaseError, FileNotFoundError) as error:
             cause = str(error).partition("\n\nDebug source")[0]
             raise OSError(f"Cannot access {self.location}: {' '.join(cause.split())}") from error
 
 
-def _open_bucket(location: str, variable_prefix: str) -> S3Store:
-    """Configure obstore through the environment alone.
+async def _limit_wait(operation: Awaitable[T], transfer_s: float = 0) -> T:
+    """obstore's own timeout must suffice for the largest object, so it detects no silence."""
+    return await asyncio.wait_for(operation, _SILENCE_TIMEOUT_S + transfer_s)
+
+
+def _open_bucket(location: str, variable_prefix: str) -> tuple[S3Store, str | None]:
+    """Configure obstore through the environment alone, and return the endpoint unless it is AWS.
 
     It would merge arguments with another store's variables, such as its session token, and
     `client_options` would disable every variable of the HTTP client.
@@ -110,7 +136,8 @@ def _open_bucket(location: str, variable_prefix: str) -> S3Store:
     variables = _DEFAULT_VARIABLES | (prefixed or original)
     _replace_variables(original, variables)
     try:
-        return S3Store.from_url(location)
+        endpoint = next(filter(None, map(variables.get, _ENDPOINT_VARIABLES)), None)
+        return S3Store.from_url(location), endpoint
     finally:
         _replace_variables(variables, original)
 
