@@ -166,3 +166,9 @@ def test_restore_names_the_path_that_repairs_a_damaged_blob(backup, tmp_path):
         restore_backup(backup.root, config)
     Path(re.search(r"mirror to (.*), and", str(refusal.value))[1]).write_bytes(content)
     assert restore_backup(backup.root, config).last_index == 2
+
+
+def test_backup_of_another_user_is_not_called_corrupt(backup, monkeypatch):
+    monkeypatch.setattr("os.access", lambda path, mode: "blobs" not in path.parts)
+    with pytest.raises(BackupError, match=r"may not read .*chown"):
+        verify_backup(backup.root)

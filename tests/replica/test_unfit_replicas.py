@@ -40,3 +40,18 @@ def test_log_of_another_network_is_refused_before_it_can_vote(network):
     machine.snapshot, network.network_id = SnapshotFile(), "f" * 64
     with pytest.raises(LedgerInvariantError, match="belongs to network"):
         network.start_machine(machine)
+
+
+@pytest.mark.parametrize(("replica_count", "expired_count"), [(1, 1), (3, 2), (3, 1)])
+async def test_windows_stand_still_while_most_certificates_are_expired(
+    replica_count, expired_count
+):
+    with simulator.skip_signature_checks():
+        network = Network(replica_count)
+        for machine in [*network.followers, network.leader][:expired_count]:
+            await check_certificate(machine, 0)
+        network.run_for(1000)
+        clock = network.leader.process.core.proposer.scheduler.clock
+        start_ms = clock.time_ms
+        network.run_for(2000)
+    assert (clock.time_ms == start_ms) == (2 * expired_count > replica_count)

@@ -195,6 +195,7 @@ class HealthReport(Header, frozen=True):
     write_latency_ms: Unsigned
     validator_count: Unsigned  # A follower hears only from validators that look for the leader.
     clocks: Clocks | None = None
+    is_certificate_expired: bool = False
 
 
 RaftMessage = VoteRequest | VoteReply | AppendRequest | AppendReply | TermNotice | TransferRequest

@@ -18,14 +18,15 @@ _logger = logging.getLogger(__name__)
 async def step_down_at_expiry(core: ReplicaCore, expiry_s: int) -> None:
     """Poll the wall clock until cancelled, because it can jump in either direction."""
     node = core.node
-    while node.peer_ids:
+    while True:
         is_expired = time.time() >= expiry_s
-        if is_expired and not node.is_campaign_disabled:
+        if is_expired and not core.health.is_certificate_expired:
             _logger.error(
-                "This replica's certificate has expired, so it cannot lead. Run `mirelay network "
-                "renew` on its certificate.pem, and restart it."
+                "This replica's certificate has expired, so nobody can connect to it. Run `mirelay "
+                "network renew` on its certificate.pem, and restart it."
             )
-        node.is_campaign_disabled = is_expired
-        if is_expired:
+        core.health.is_certificate_expired = is_expired
+        node.is_campaign_disabled = is_expired and bool(node.peer_ids)
+        if node.is_campaign_disabled:
             node.relinquish_leadership()
         await asyncio.sleep(_CHECK_INTERVAL_S)

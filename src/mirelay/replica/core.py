@@ -301,6 +301,7 @@ class ReplicaCore:
         self.is_serving = self.is_serving or self._has_caught_up()
         outcomes = self._collect_receipts(entries) + self._update_proposer(now_ms)
         if self.proposer is not None and not self.node.is_transferring:
+            self.proposer.scheduler.is_majority_expired = self.health.is_majority_expired(now_ms)
             outcomes += self.proposer.propose_entries(
                 now_ms, is_restored=not self._has_intact_majority
             )

@@ -26,6 +26,7 @@ class HealthMonitor:
 
     def __init__(self, node: RaftNode) -> None:
         self.is_rejected = False  # Whether a peer refuses this replica's certificate.
+        self.is_certificate_expired = False
         self._node = node
         self._peers: dict[int, _Peer] = {}
         self._validator_contacts_ms: dict[int, int] = {}
@@ -89,6 +90,12 @@ class HealthMonitor:
         oldest_ms = now_ms - _REPORT_TIMEOUT_MS
         return [peer for peer in self._peers.values() if peer.received_ms >= oldest_ms]
 
+    def is_majority_expired(self, now_ms: int) -> bool:
+        """Return whether expired certificates leave a new client without a majority."""
+        reports = self.list_reports(now_ms)
+        flags = [self.is_certificate_expired, *(item.is_certificate_expired for item in reports)]
+        return any(flags) and flags.count(False) <= (len(self._node.peer_ids) + 1) // 2
+
     def _create_report(self, peer_id: int, now_ms: int) -> HealthReport:
         node, peer = self._node, self._peers.get(peer_id)
         return HealthReport(
@@ -104,4 +111,5 @@ class HealthMonitor:
             write_latency_ms=self.compute_write_latency_ms(now_ms),
             validator_count=self.count_validators(now_ms),
             clocks=self._node.peer_clocks.create_clocks(peer_id, now_ms),
+            is_certificate_expired=self.is_certificate_expired,
         )

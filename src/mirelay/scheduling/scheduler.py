@@ -60,6 +60,7 @@ class Scheduler:
         self.slots = SlotTable(state, clock, self.presence)
         self._admission = Admission(state, self.slots, clock.time_ms)
         self.is_public_probe_failing = False
+        self.is_majority_expired = False  # Old connections then still carry polls.
         self._last_poll_ms = clock.time_ms
         self._upload_count = 0
         self._assigning_id: str | None = None  # Its assignment is proposed, and may be uncommitted.
@@ -86,9 +87,9 @@ class Scheduler:
 
     @property
     def is_unreachable(self) -> bool:
-        """Whether no probe and no poll arrives, so that a challenge could not arrive either."""
+        """Whether a challenge could not arrive, as when no probe and no poll does."""
         has_recent_poll = self.clock.time_ms - self._last_poll_ms <= _MAX_POLL_GAP_MS
-        return self.is_public_probe_failing and not has_recent_poll
+        return self.is_majority_expired or (self.is_public_probe_failing and not has_recent_poll)
 
     def record_presence(self, account_id: str, presence: Presence) -> None:
         time_ms = self.clock.time_ms

@@ -15,6 +15,7 @@ from mirelay.protocol.errors import RequestError
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.signing import Purpose
+from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.protocol.tls_contexts import TrafficClass
 from mirelay.protocol.types import BlobReference
 from mirelay.replica import server
@@ -286,3 +287,12 @@ async def test_page_of_withdrawals_is_bounded_in_bytes(network, monkeypatch):
         assert (
             len(json.loads((await network.endpoints[0].exchange(request)).body)) == expected_count
         )
+
+
+async def test_audit_of_a_validator_with_retired_rules_is_not_paid(network):
+    turn = await network.accept_turn(await network.add_contributor())
+    fields = {"turn_id": turn.turn_id, "subject_hash": compute_subject_hash(turn), "nonce": "a"}
+    text = json.dumps({"type": "report_audit", "score_micros": 177_000, **fields})
+    message = network.validator.key.sign_text(network.invite.network_id, Purpose.REQUEST, text)
+    reply = await network.endpoints[0].exchange(format_request("POST", "/v1/requests", message))
+    assert reply.outcome == "unsupported_version"

@@ -5,6 +5,7 @@ interrupted update leaves the previous backup intact.
 """
 
 import itertools
+import os
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
@@ -185,11 +186,25 @@ def _create_manifest(directory: Path, network_id: str) -> None:
         write_file_atomically(directory / MANIFEST_FILE, manifest + b"\n")
 
 
+def _list_stored_files(directory: Path) -> list[Path]:
+    """Return the log and one blob, which show who has written the backup."""
+    backup = DataDirectory(directory)
+    paths = [backup.log_path, *itertools.islice(backup.blob_directory.glob("blobs/*"), 1)]
+    return [path for path in paths if path.exists()]
+
+
 @contextmanager
 def _open_backup(
     directory: Path, expected_network_id: str | None = None, *, is_writable: bool = False
 ) -> Iterator[str]:
     """Lock the backup, and yield its network id."""
+    if path := next(
+        (item for item in _list_stored_files(directory) if not os.access(item, os.R_OK)), None
+    ):
+        raise BackupError(  # It would otherwise count as corrupt.
+            f"This user may not read {path}. Run `chown -R` on {directory} for the replica's user, "
+            "and create later backups as that user."
+        )
     try:
         manifest = msgspec.json.decode((directory / MANIFEST_FILE).read_bytes(), type=_Manifest)
     except (FileNotFoundError, msgspec.DecodeError) as error:

@@ -161,6 +161,7 @@ class WriteApi:
         refuse_lost_request(state, message, request)
         if message.compute_id() not in state.receipts:
             _refuse_padding(message, request)
+            _refuse_retired_score(message, request)
         is_exempt = (
             # Anyone can copy an applied request from the ledger, so a replay costs nothing.
             message.compute_id() in state.receipts
@@ -198,6 +199,15 @@ def _refuse_padding(message: SignedMessage, request: commands.Request) -> None:
             ErrorCode.REQUEST_TOO_LARGE,
             f"The payload has {size_bytes} bytes, and its content permits {max_bytes}. "
             "Remove its whitespace.",
+        )
+
+
+def _refuse_retired_score(message: SignedMessage, request: commands.Request) -> None:
+    """A validator of retired rules scores on another scale, and names no `example_count`."""
+    is_audit = isinstance(request, commands.ReportAudit)
+    if is_audit and "example_count" not in msgspec.json.decode(message.payload):
+        raise RequestError(
+            ErrorCode.UNSUPPORTED_VERSION, "The audit has no example_count. Upgrade Mirelay."
         )
 
 
