@@ -151,6 +151,7 @@ def test_revision_selects_and_records_a_commit(tmp_path, monkeypatch):
     monkeypatch.setattr(
         "huggingface_hub.snapshot_download", lambda _, revision, **__: tmp_path / commits[revision]
     )
+    monkeypatch.setattr("huggingface_hub.get_cached_repo_tree", lambda *_, **__: [])
     assert download_model("owner/name")[1:] == ("owner/name", "a" * 40)
     assert download_model("owner/name@v1")[1:] == ("owner/name", "b" * 40)
 

@@ -143,11 +143,25 @@ def _parse_patterns(stored: frozenset[bytes], texts: Sequence[str], root: Path) 
 
 
 def _parse_pattern(text: str, root: Path) -> bytes:
-    """Also accept a path as a shell completes it: absolute, or from the working directory."""
-    path, is_anchored = Path(text), text.startswith("./")
-    if path.is_absolute() or (os.path.lexists(path) and not os.path.lexists(root / path)):
-        path, is_anchored = path.parent.resolve() / path.name, True
-        if not path.is_relative_to(root.resolve()):
+    """Also accept a path as a shell completes it: absolute, or from the working directory.
+
+    Inside `root`, only a leading `./` or `../` anchors a pattern at the working directory.
+    """
+    path, is_anchored, root = Path(text), text.startswith("./"), root.resolve()
+    target = path.parent.resolve() / path.name
+    is_completed = (
+        root in target.parents
+        and os.path.lexists(target)
+        and (is_anchored or not Path.cwd().is_relative_to(root))
+    )
+    if path.is_absolute() or os.pardir in path.parts:
+        if not target.is_relative_to(root):
             raise click.UsageError(f"The pattern {text!r} is a path outside {format_path(root)}.")
-        path = path.relative_to(root.resolve())
-    return os.fsencode(("./" if is_anchored else "") + path.as_posix())
+    elif not is_completed:
+        return os.fsencode(("./" if is_anchored else "") + path.as_posix())
+    elif target != root / path and os.path.lexists(root / path):
+        raise click.UsageError(
+            f"The pattern {text!r} can mean {format_path(target)} or {format_path(root / path)}. "
+            "Use an absolute path."
+        )
+    return os.fsencode("./" + target.relative_to(root).as_posix())

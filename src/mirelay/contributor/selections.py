@@ -42,6 +42,7 @@ class Origin(msgspec.Struct, frozen=True):
 class _SelectionFile(StateFile, frozen=True):
     selection: DataSelection
     origin: Origin | None = None  # Version 0.4.0 stored none.
+    link_paths: frozenset[bytes] = frozenset()
 
 
 class _ReviewFile(StateFile, frozen=True):
@@ -53,10 +54,11 @@ class DecisionRecord(NamedTuple):
 
     selection: DataSelection
     origin: Origin | None = None
+    link_paths: frozenset[bytes] = frozenset()  # They have led to DATA, and can get a new target.
 
 
 def get_record_key(data_path: Path) -> str:
-    return blake3(bytes(data_path.resolve())).hexdigest(16)
+    return _hash_path(data_path.resolve())
 
 
 def get_data_root(data_path: Path) -> Path:
@@ -71,12 +73,20 @@ def load_records(
 
     If `data_path` is the new name of a directory, it first receives a copy of that one's record.
     The original stays, for any later directory at the old path.
+    If `data_path` passes through a link, its record stores that path.
     """
     keys = {path.stem.partition("-")[2] for path in _list_decision_files(directory)}
     records = {key: _load_record(directory, key) for key in sorted(keys)}
     if data_path is None:
         return records
-    own_key = get_record_key(data_path)
+    own_key, link_path = get_record_key(data_path), _get_unresolved_root(data_path)
+    if own_key in records and data_path.is_dir() and link_path != get_data_root(data_path):
+
+        def add_link_path(record: DecisionRecord) -> DecisionRecord:
+            return record._replace(link_paths=record.link_paths | {bytes(link_path)})
+
+        if bytes(link_path) not in records[own_key].link_paths:
+            update_record(directory, own_key, add_link_path)
     current = {
         key: record
         for key, record in records.items()
@@ -118,13 +128,25 @@ def combine_records(records: dict[str, DecisionRecord], data_path: Path) -> Data
 
 def relate_record(key: str, record: DecisionRecord, data_path: Path) -> RelatedSelection | None:
     """Return how the paths of `data_path` map to those of `record`, or None if they do not."""
-    root, (selection, origin) = get_data_root(data_path), record
+    root, (selection, origin, link_paths) = get_data_root(data_path), record
     for ancestor in (root, *root.parents):
         if get_record_key(ancestor) == key:
             return RelatedSelection(selection, outer_prefix=_get_prefix(root, ancestor))
     if get_record_key(data_path) == key:
         return RelatedSelection(selection)
+    # A stored path can have become a link, or its link can have another target.
+    for stored_path in sorted(link_paths.union([origin.path] if origin else [])):
+        path = Path(os.fsdecode(stored_path))
+        target = Path(os.path.realpath(path))
+        if target == path and stored_path not in link_paths:
+            continue
+        if root.is_relative_to(target):
+            return RelatedSelection(selection, outer_prefix=_get_prefix(root, target))
+        if target.is_relative_to(root):
+            return RelatedSelection(selection, inner_prefix=_get_prefix(target, root))
     if origin is None:
+        if _hash_path(_get_unresolved_root(data_path)) == key:
+            return RelatedSelection(selection)
         names = (selection.confirmed_directories or frozenset()) - {b""}
         count = sum((root / os.fsdecode(name)).is_dir() for name in names)
         return RelatedSelection(selection, has_unknown_root=2 * count <= len(names))
@@ -194,6 +216,14 @@ def _copy_record(directory: StateDirectory, key: str, data_path: Path, origin: O
     update_record(directory, key, lambda record: record._replace(origin=old_origin))
 
 
+def _hash_path(path: Path) -> str:
+    return blake3(bytes(path)).hexdigest(16)
+
+
+def _get_unresolved_root(data_path: Path) -> Path:
+    return Path(os.path.abspath(data_path if data_path.is_dir() else data_path.parent))  # noqa: PTH100
+
+
 def _list_decision_files(directory: StateDirectory) -> list[Path]:
     return [path for pattern in DECISION_FILE_PATTERNS for path in directory.path.glob(pattern)]
 
@@ -202,12 +232,13 @@ def _load_record(directory: StateDirectory, key: str) -> DecisionRecord:
     content = directory.read_file(f"selection-{key}.json", _SelectionFile)
     content = content or _SelectionFile(DataSelection())
     review = directory.read_file(f"review-{key}.json", _ReviewFile) or _ReviewFile(Review())
-    return DecisionRecord(replace(content.selection, review=review.review), content.origin)
+    selection = replace(content.selection, review=review.review)
+    return DecisionRecord(selection, content.origin, content.link_paths)
 
 
 def _create_selection_file(record: DecisionRecord) -> _SelectionFile:
     selection = replace(record.selection, review=Review(), related_selections=())
-    return _SelectionFile(selection, record.origin)
+    return _SelectionFile(selection, record.origin, record.link_paths)
 
 
 def _get_prefix(path: Path, ancestor: Path) -> bytes:

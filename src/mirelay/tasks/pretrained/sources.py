@@ -28,4 +28,13 @@ def download_model(reference: str) -> ModelSource:
     name, _, revision = reference.partition("@")
     with report_library_errors(f"Cannot download pretrained_model={reference!r}"):
         path = hub.snapshot_download(name, revision=revision or None, allow_patterns=_FILE_PATTERNS)
+        # While the hub fails, that returns the cache, and checks it only against a cached listing.
+        try:
+            hub.get_cached_repo_tree(name, revision=Path(path).name)
+        except hub.errors.CachedRepoTreeNotFoundError as error:
+            raise TaskError(
+                f"Cannot get the list of files of pretrained_model={reference!r} from the hub, so "
+                f"its cache {path} may lack files, such as the chat template. Try again when the "
+                "hub is reachable, or give a complete model directory as checkpoint."
+            ) from error
     return ModelSource(Path(path), name, Path(path).name)

@@ -51,6 +51,14 @@ _DESCRIPTION = (
 )
 _NO_IDENTIFIER = r"(?!\d+-[a-z]|sha\d|md5|utf|base64|b64|argon2|pbkdf|pass\w*\d\b[,)])"
 _FUNCTION_WORD = r"(?:the|an?|to|of|for|is|be|if|or|in|that|this|your|must|should|not|with|use)\b"
+_CJK_LETTER = r"[\u3040-\u30ff\u4e00-\u9fff\uac00-\ud7a3]"
+_COPULA = r"(?: ?[:\u2013\u2014]| -| (?:это|был|будет|теперь|такой|är|var|to|jest|era)(?= |:))"
+# A letter and a digit, or six digits.
+_MIXED_VALUE = (
+    rf"{_NO_IDENTIFIER}(?:(?=[\w!@#$%&*-]{{0,64}}[a-z\u0430-\u044f])"
+    r"(?=[a-z\u0430-\u044f!@#$%&*_-]{0,64}\d)[a-z\u0430-\u044f\d][a-z\u0430-\u044f\d!@#$%&*_-]{5}"
+    r"|\d{6})"
+)
 _PROSE_CREDENTIAL = re.compile(
     rf"{_PASSWORD_LABEL}(?:"
     # A passphrase: in quotes, or the rest of its line or sentence.
@@ -71,7 +79,13 @@ _PROSE_CREDENTIAL = re.compile(
     r"[a-z\d][a-z\d!@#$%&*_-]{5,128}+(?![(<\[{=/]|\.\w)|\d{6}))"
     rf"|://[^\s:/@]{{0,64}}:{_DESCRIPTION}[^\s/@$<{{\[*%][^\s/@]{{5,128}}@\w"
     r"|\blogin \S{1,64}\s{1,16}password \S{4}"  # A netrc file.
-    r"|(?:密码|密碼|パスワード|비밀번호)[是为為は는:= ]{1,3}[a-z\d][!-~]{5}"
+    # These scripts delimit a value. Up to 6 of their characters are the verb and its particles.
+    rf"|(?:密码|密碼|口令|パスワード|暗証番号|비밀번호|비번|패스워드){_CJK_LETTER}{{0,6}}"
+    rf"""[:=、,"'`*“「『 ]{{0,4}}(?:(?<=[是为為は는은:= 「“])[a-z\d][!-~]{{5}}"""
+    rf"|{_MIXED_VALUE})"
+    rf"|(?:{_PASSWORD_LABEL}|şifrem|lösenordet)(?: (?:от|для|к|на|do)(?: [^\s:]{{1,30}}){{1,3}})?"
+    rf"""(?:['\u2019]s|{_COPULA}{{1,3}})[ "'`*“«„]{{0,4}}{_MIXED_VALUE}"""
+    rf"|şifrem {_MIXED_VALUE}"
     # The header of a table in CSV or TSV, with a row after it.
     rf"""|^(?=[\w "-]{{1,40}}([,;\t])(?! ))(?:[\w "-]{{1,40}}\1){{0,16}}"""
     rf'"?(?:login_)?{_PASSWORD_LABEL}s?"?'

@@ -1,0 +1,24 @@
+"""A cache that may be incomplete never replaces the hub's files (F1914)."""
+
+import pytest
+from huggingface_hub._tree_cache import TreeCacheEntry, write_tree_cache
+
+from mirelay.tasks.pretrained.sources import download_model
+from mirelay.tasks.task import TaskError
+
+COMMIT = "a" * 40
+
+
+@pytest.mark.parametrize("reference", ["owner/name", f"owner/name@{COMMIT}"])
+def test_cache_requires_a_listing(tmp_path, monkeypatch, reference):
+    monkeypatch.delenv("SSL_CERT_FILE", raising=False)  # The library loads it also offline.
+    monkeypatch.setattr("huggingface_hub.constants.HF_HUB_OFFLINE", True)
+    monkeypatch.setattr("huggingface_hub.constants.HF_HUB_CACHE", str(tmp_path))
+    repository = tmp_path / "models--owner--name"
+    for name, text in {"refs/main": COMMIT, f"snapshots/{COMMIT}/config.json": "{}"}.items():
+        (repository / name).parent.mkdir(parents=True)
+        (repository / name).write_text(text)
+    with pytest.raises(TaskError, match="may lack files"):
+        download_model(reference)
+    write_tree_cache(str(repository), COMMIT, {"config.json": TreeCacheEntry(2, "b" * 40)})
+    assert download_model(reference).revision == COMMIT
