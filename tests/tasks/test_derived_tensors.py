@@ -1,5 +1,7 @@
 """Pretrained models whose `__init__` derives a tensor from a parameter (F1763)."""
 
+import weakref
+
 import pytest
 import torch
 
@@ -31,7 +33,7 @@ def test_timm_swin_has_the_outputs_of_the_original(tmp_path):
     check_import_and_export(tmp_path, "timm", "swin")
 
 
-@pytest.mark.parametrize("kind", ["buffer", "attribute", "value"])
+@pytest.mark.parametrize("kind", ["buffer", "attribute", "value", "reference"])
 def test_tensor_on_the_device_of_a_parameter_has_values(tmp_path, monkeypatch, kind):
     """The ViT imitates timm's Swin, which the `dev` extra lacks."""
     module_type = import_library("transformers").models.vit.modeling_vit.ViTMLP
@@ -41,7 +43,9 @@ def test_tensor_on_the_device_of_a_parameter_has_values(tmp_path, monkeypatch, k
     def initialize_with_mask(module, *arguments):
         initialize(module, *arguments)
         mask = torch.ones((), device=module.fc1.weight.device if is_building else "cpu")
-        if kind == "buffer" and is_building:
+        if kind == "reference":  # As in nn.LSTM.
+            module.reference, module.mask = weakref.ref(module.fc1.weight), 1
+        elif kind == "buffer" and is_building:
             module.register_buffer("mask", mask, persistent=False)
         else:
             module.mask = mask.item() if kind == "value" else mask

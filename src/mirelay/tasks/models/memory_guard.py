@@ -1,5 +1,6 @@
 """Stops a model that outgrows the memory, before the operating system kills a process."""
 
+import weakref
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
@@ -57,6 +58,7 @@ def create_without_values(create_model: Callable[[], nn.Module]) -> nn.Module:
     """Register the parameters on the meta device, where they take neither memory nor time.
 
     A model that reads a parameter or its device in `__init__`, like timm's Swin, gets values.
+    So does one with weak references to them, like `nn.LSTM`, because torch cannot swap those.
     """
     token = _is_skipping_values.set(True)
     with suppress(Exception):  # Any other cause raises it again below.
@@ -66,7 +68,8 @@ def create_without_values(create_model: Callable[[], nn.Module]) -> nn.Module:
             _is_skipping_values.reset(token)
         attributes = (item for module in model.modules() for item in vars(module).values())
         tensors = (item for item in (*model.buffers(), *attributes) if isinstance(item, Tensor))
-        if not any(item.is_meta and not isinstance(item, nn.Parameter) for item in tensors):
+        is_derived = any(item.is_meta and not isinstance(item, nn.Parameter) for item in tensors)
+        if not (is_derived or any(map(weakref.getweakrefcount, model.parameters()))):
             return model
     return create_model()
 

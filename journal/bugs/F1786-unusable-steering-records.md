@@ -1,0 +1,18 @@
+# F1786, steering: invalid limits or an oversized metric ended every validator
+
+**Found by** a model-run review of the design.
+
+**Symptom.** None in a real run. A reference delta that the codec rounds to 0 gives limits that encode, but do not decode. Every process then failed on the record, and so did the `set-recipe` that could have replaced it.
+A metric above the upload limit ended the validator at each start.
+
+**Cause.** The ledger accepts any `limits_json`, and nothing checked either result before it was sent.
+
+**Fix.** `measure_limits` decodes its result, and a report omits a metric that is too large. `init` and `set-recipe` refuse such a `metric.rank`.
+For a record that is already committed, all processes use the recipe's calibration until the next report.
+
+**Cost.** That calibration may belong to an earlier metric, so turns can be refused until then. Three refusals make a report due ([F1761](F1761-steered-rate-stops-chain.md)).
+
+**Still open.** An audit that raises for one turn on every validator has no exit but `close`, after which the validators must stop. A score of 0 would be an exit, but with F1762 it would have
+paid nothing for turns that a corrected release pays in full.
+
+**Tests.** The last three of `validation/test_rate_stability.py`. `ledger/test_failing_audit.py` shows the open part.
