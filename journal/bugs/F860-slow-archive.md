@@ -22,3 +22,6 @@ An independent, model-run test measured stalls of 27 s with a healthy archive, 6
 **Still open.** A developer measured 169 s again. The chain resumes by itself, with every ancestor. No fix was tried, because both candidates can weaken the tests for copies
 where they are complete today. A limit on the sum of the allowances drops ancestors of a healthy archive on a loaded validator. Concurrent reads exceed the allowance
 if bandwidth limits the archive. `test_reads_within_the_allowance_have_a_total_limit` is an expected failure.
+
+Since [F1709](F1709-unread-delta-stored-as-zero.md), the audits' history retries a skipped version, so a limit on the sum would no longer weaken it for good. It was still not added:
+a new validator would then pay old deltas again while it caught up with a healthy archive. The gate now reads [33 ancestors](F1600-copy-test.md) after a deep revert. The stall was not measured again.

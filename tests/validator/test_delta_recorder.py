@@ -38,6 +38,15 @@ async def test_deltas_are_not_paid_again_after_an_outage_of_the_archive(chain, e
     assert await chain.score_delta(auditor, chain.draw_delta()) > 0
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="F1709: audits do not wait for the archive"
+)
+async def test_unread_delta_is_not_paid_again_during_an_outage(chain):
+    deltas = chain.append_versions(40)
+    chain.lost_versions, chain.archived_count = range(1, 32), 32
+    assert await chain.score_delta(await chain.start_auditor(), deltas[10]) == 0
+
+
 async def test_outage_of_the_archive_costs_no_timeout_for_each_checkpoint(chain, caplog):
     """F1779: audits waited 35 s for each."""
     chain.append_versions(70)

@@ -1,4 +1,4 @@
-"""Imports the two files in which release 0.4.0 and earlier ones stored their sketches."""
+"""Imports the two files in which release 0.4.0 stored its sketches."""
 
 import sqlite3
 from contextlib import closing, suppress
@@ -42,15 +42,22 @@ def _count_versions(source: Path) -> int:
 
 def _copy_rows(source: Path, path: Path, parameter_count: int) -> None:
     with closing(sqlite3.connect(source)) as database:
-        (seed,) = database.execute("SELECT seed FROM seeds").fetchone()
+        (seed,) = database.execute(
+            "SELECT abs(CAST(ifnull(seed, 0) AS INTEGER)) FROM seeds"
+        ).fetchone()
         rows = database.execute(
-            "SELECT version, weights_hash, is_undone, signature, direction FROM deltas "
-            "ORDER BY version"
+            "SELECT version, weights_hash, is_undone, CAST(ifnull(signature, '') AS BLOB), "
+            "CAST(ifnull(direction, '') AS BLOB) FROM deltas ORDER BY version"
         )
         with closing(DeltaHistory(parameter_count, seed, path)) as history:
+            size_bytes = 2 * len(history.project_vector(np.zeros(parameter_count, np.float32)))
             for version, weights_hash, is_undone, signature, data in rows:
                 history.add_version(version, weights_hash, is_undone=bool(is_undone))
                 if any(signature):  # An unreadable version was stored as a delta of zeros.
-                    direction = np.frombuffer(data or b"", np.float16).astype(np.float32)
-                    directions = {_POWERS_BY_NAME[source.name]: direction} if data else {}
+                    directions = {}
+                    if len(data) == size_bytes:
+                        direction = np.frombuffer(data, np.float16).astype(np.float32)
+                        directions[_POWERS_BY_NAME[source.name]] = np.nan_to_num(
+                            direction, posinf=0, neginf=0
+                        )
                     history.add_sketch(version, Sketch(directions, signature))
