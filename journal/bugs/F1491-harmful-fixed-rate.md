@@ -24,7 +24,16 @@ widened its limits, and accepted the rest. A limit on the head's loss was not bu
 
 **Side effect.** The searched rate of `recurrent` was too high with seed 11. A quarter of it lowered the export's loss from 2.03 to 1.75.
 
-**Not covered.** The gate itself is unchanged, and single versions still reached 1.28 under Muon. The rate is not tested again as the chain converges, nor when an operator doubles
+**The gate's bound.** Since [F1701](F1701-norm-widens-harm-limit.md), one turn may raise the loss by at most half, or double it after 11 refusals, whatever the reference turns do.
+On the tests' classifier, with a loss of 0.56 and an unchecked change of the rate, 40 honest turns gave:
+
+| Rate; the task's own is 0.003 | Accepted before; after | Highest loss before; after |
+|---|---|---|
+| 0.02 | 38; 30 | 2.75; 1.77 |
+| 0.05 | 40; 4 | 8.58; 1.85 |
+| 0.2 | 29; 0 | 38.12; 0.56 |
+
+**Still open.** Bounded rises add up, which an expected failure shows. The rate is not tested again as the chain converges, nor when an operator doubles
 it without `--secret-data`. The original run, a fitted head under Muon, was not repeated, because `init` no longer creates that combination.
 
 **Test.** `tests/validation/test_rate_limit.py`.

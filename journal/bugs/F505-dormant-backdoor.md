@@ -51,4 +51,7 @@ The third attacker needs one turn, and only the estimated mix stops it, so a bet
 - Distilling the child on secret examples. It transferred up to 68% of a real backdoor.
 - Undoing the turn without a forfeit, and so without an award. No honest holder could then lose a deposit. But every plainly caught backdoor would keep its own, nobody would have a reason to challenge, and a self-challenge would discard a window of honest turns for free.
 
-**Tests.** `tests/validation/test_dormant_backdoor.py`, where the last attacker is an expected failure, and `tests/validator/test_evidence_terms.py`. The original test now passes the older versions and the reference turns to `measure_attack`.
+A later change had weakened the expected failure, so that it no longer needed an overturned turn. `tests/validation/test_framed_turn.py` requires one again. With today's recipe, the last attacker
+succeeded with 1 of seeds 200 to 219, which took six minutes. The test therefore runs only that seed, and is not strict, because rounding decides which seeds succeed. No further defence was tried.
+
+**Tests.** `tests/validation/test_dormant_backdoor.py`, where the last attacker passes the older versions in an expected failure, and `tests/validator/test_evidence_terms.py`. The original test now passes the older versions and the reference turns to `measure_attack`.

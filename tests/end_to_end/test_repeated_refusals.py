@@ -13,10 +13,10 @@ from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
 from tests.support.networks import connect_network, list_events, run_tiny_task
 from tests.support.waiting import wait_until
 
-MAX_FAILURE_COUNT = 3
+MAX_FAILURE_COUNT = 12
 
 
-async def test_contribute_stops_after_three_refusals(tmp_path):
+async def test_contribute_stops_after_twelve_refusals(tmp_path):
     with run_tiny_task(tmp_path, 1) as cluster:
         cluster.kill_node(Role.VALIDATOR, 0)
         async with connect_network(cluster, tmp_path) as network:
@@ -38,7 +38,9 @@ async def test_contribute_stops_after_three_refusals(tmp_path):
             assert process.returncode == 1, log
             assert f"{MAX_FAILURE_COUNT} consecutive turns" in log
             turns = [await network.client.get_turn(item + 1) for item in range(MAX_FAILURE_COUNT)]
-            assert [turn.state for turn in turns] == ["closed", "deferred", "deferred"]
+            assert [turn.deferral is not None for turn in turns] == [False] + [True] * 11
+            # From the sixth refusal on, a deposit stays locked for 16 turn durations.
+            assert [turn.state for turn in (turns[0], *turns[5:])] == ["closed"] + ["deferred"] * 7
             assert turns[0].settlement.refunded == turns[0].deposit
             assignments = list_events(await network.audit_ledger(), events.TurnAssigned)
             assert len(assignments) == MAX_FAILURE_COUNT

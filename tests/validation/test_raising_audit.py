@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 import torch
 
+from mirelay.tasks.training.quality import measure_quality
 from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.delta_history import DeltaHistory
 from mirelay.validation.scoring import measure_turn
@@ -11,14 +12,18 @@ from mirelay.validation.secret_gradient import compute_secret_gradient
 from tests.validation.offline_chain import ClusterTask
 
 
-def compute_score(chain, child, should_raise):
+def create_raising_runner(should_raise):
     class RaisingTask(ClusterTask):
         def compute_losses(self, model, batch, generator):
             if should_raise(model, batch):
                 raise ValueError("scale is not positive")
             return super().compute_losses(model, batch, generator)
 
-    runner, generator = ModelRunner(RaisingTask()), np.random.default_rng(0)
+    return ModelRunner(RaisingTask())
+
+
+def compute_score(chain, child, should_raise):
+    runner, generator = create_raising_runner(should_raise), np.random.default_rng(0)
     return measure_turn(
         runner,
         chain.secret_data,
@@ -52,3 +57,11 @@ def test_a_few_raising_examples_keep_the_score(chain):
 def test_error_of_the_validator_gives_no_score(chain):
     with pytest.raises(ValueError, match="not positive"):
         compute_score(chain, chain.train_child(), lambda *_: True)
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="F1771: only gates and audits skip it")
+def test_version_that_raises_on_one_example_has_an_evaluation(chain):
+    vector = chain.secret_data.load_batch(np.array([5]))["vectors"]
+    runner = create_raising_runner(lambda _, batch: torch.isin(vector, batch["vectors"]).all())
+    loss, _ = measure_quality(runner, chain.head, chain.secret_data, np.arange(64))
+    assert np.isfinite(loss)
