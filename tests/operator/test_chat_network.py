@@ -140,12 +140,7 @@ async def test_tokenizer_reaches_contributor_validator_and_export(tmp_path, monk
             )
             await check_exclusions(network, tmp_path / "other.jsonl")
     generator = import_library("transformers").pipeline("text-generation", str(tmp_path / "export"))
-    assert generator.tokenizer.chat_template == TEMPLATE
-    (output,) = generator(
-        [{"role": "user", "content": "7"}],
-        do_sample=False,
-        max_new_tokens=128,
-        eos_token_id=[256, 257, 258],
-    )
+    assert generator.tokenizer.chat_template.endswith(f"\n{TEMPLATE}{{% endif %}}")
+    (output,) = generator([{"role": "user", "content": "7"}], max_new_tokens=128)
     expected = output["generated_text"][-1]["content"].strip()
     assert (comparison["version"], comparison["exported_output"]) == (1, expected)

@@ -47,7 +47,7 @@ from mirelay.tasks.photos.decoding import (
 )
 from mirelay.tasks.photos.identity import compute_content_hash
 from mirelay.tasks.photos.index import compute_photo_hash
-from mirelay.tasks.photos.options import PHOTO_OPTION_TYPES
+from mirelay.tasks.photos.options import PHOTO_OPTION_TYPES, PhotoOptions
 from mirelay.tasks.photos.scanning import PhotoFile, format_stamp, scan_directory
 from mirelay.tasks.photos.similarity import compute_signature
 from mirelay.tasks.sequences.options import SEQUENCE_SUFFIXES
@@ -94,7 +94,7 @@ def read_contents(task: TaskSpecification, root: Path, files: Sequence[PhotoFile
     fields = msgspec.json.decode(task.options_json)
     if task.name in PHOTO_OPTION_TYPES:
         options = parse_options(task.name, fields, PHOTO_OPTION_TYPES[task.name])
-        read_photo = functools.partial(_read_photo, root, options.resolve_preset().image_size)
+        read_photo = functools.partial(_read_photo, root, options)
         with ThreadPoolExecutor(min(get_core_count(), _MAX_THREAD_COUNT)) as executor:
             return Exclusion(b"", frozenset()).add_contents(*executor.map(read_photo, files))
     ids, readable_files = set[bytes](), []
@@ -245,9 +245,12 @@ def _add_labels(
     return record._replace(selection=replace(record.selection, review=review))
 
 
-def _read_photo(root: Path, image_size: int, file: PhotoFile) -> Exclusion:
+def _read_photo(root: Path, options: PhotoOptions, file: PhotoFile) -> Exclusion:
     path, keys = root / os.fsdecode(file.path), frozenset([_get_file_key(file)])
-    thumbnail = create_thumbnail(path, image_size)
+    image_size = options.resolve_preset().image_size
+    thumbnail = create_thumbnail(path, image_size, options.get_pixel_format())
+    if thumbnail is SkipReason.PROCESSOR_MISMATCH:  # It can still have usable copies.
+        thumbnail = create_thumbnail(path, image_size)
     if isinstance(thumbnail, SkipReason):
         return Exclusion(
             b"", frozenset(), file_keys=frozenset() if thumbnail in _TEMPORARY_REASONS else keys

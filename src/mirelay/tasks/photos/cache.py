@@ -67,8 +67,11 @@ def is_damage_error(error: Exception) -> bool:
     return not getattr(error, "sqlite_errorname", "").startswith(_SYSTEM_ERROR_NAMES)
 
 
-def get_cache_path(directory: Path, image_size: int, class_names: Sequence[str]) -> Path:
+def get_cache_path(
+    directory: Path, image_size: int, class_names: Sequence[str], pixel_format: str = "jpeg"
+) -> Path:
     key = repr((CACHE_FORMAT_VERSION, os.fsencode(directory.resolve()), image_size, *class_names))
+    key += "" if pixel_format == "jpeg" else pixel_format
     name = blake3(key.encode()).hexdigest(16)
     return _get_cache_directory() / f"{name}.sqlite3"
 

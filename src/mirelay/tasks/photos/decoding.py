@@ -6,20 +6,26 @@ import functools
 import io
 import os
 import re
-import struct
 import threading
 import warnings
 from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
-from PIL import ExifTags, Image, PngImagePlugin
+from PIL import ExifTags, Image, ImageStat, PngImagePlugin
+
+from mirelay.tasks.photos.pixels import (
+    DECODER_ERRORS,
+    MAX_PIXEL_COUNT,
+    encode_square,
+    select_decoding_scale,
+)
 
 Pixels = NDArray[np.uint8]
 
 MAX_FILE_BYTES = 256 << 20
-MAX_PIXEL_COUNT = 80_000_000
 MIN_SIDE = 16
+_MAX_HIDDEN_DEVIATION = 8  # Of the 8-bit colors of fully transparent pixels.
 CLASS_PREFIX = "class-"  # Optional, in the name of a class directory.
 
 # Pillow is offered only the format that the signature names, so no other parser sees the file.
@@ -36,31 +42,6 @@ _SIGNATURES = {
     "GIF": re.compile(rb"GIF8[79]a"),
 }
 SIGNATURE_BYTES = 48
-
-# By EXIF orientation. `ImageOps.exif_transpose` would rotate the full image and re-encode its
-# metadata, while only the small square needs rotating.
-_TRANSPOSITIONS = {
-    2: Image.Transpose.FLIP_LEFT_RIGHT,
-    3: Image.Transpose.ROTATE_180,
-    4: Image.Transpose.FLIP_TOP_BOTTOM,
-    5: Image.Transpose.TRANSPOSE,
-    6: Image.Transpose.ROTATE_270,
-    7: Image.Transpose.TRANSVERSE,
-    8: Image.Transpose.ROTATE_90,
-}
-
-# What Pillow and libheif raise for malformed pixels or tags.
-_DECODER_ERRORS = (
-    OSError,
-    ValueError,
-    SyntaxError,
-    EOFError,
-    RuntimeError,
-    LookupError,
-    TypeError,
-    ArithmeticError,
-    struct.error,
-)
 
 # Larger images are decoded one at a time, so that peak memory does not grow with the threads.
 _MAX_CONCURRENT_PIXEL_COUNT = 25_000_000
@@ -94,6 +75,11 @@ class SkipReason(enum.StrEnum):
     DAMAGED = "truncated or damaged, or an unsupported variant of its format"
     TOO_LARGE = f"over {MAX_PIXEL_COUNT // 10**6} megapixels or {MAX_FILE_BYTES >> 20} MiB"
     TOO_SMALL = f"under {MIN_SIDE} pixels wide or high"
+    PROCESSOR_MISMATCH = (
+        "16-bit gray, or with transparency that hides or forms the picture, which the model's "
+        "processor misreads; save it as an opaque 8-bit file, or create the network with "
+        'task_options.pixel_format="jpeg"'
+    )
     UNREADABLE = "unreadable"
     NO_HEIC_DECODER = "HEIC, which needs `pip install pillow-heif`"
     CACHE_FULL = "beyond the size limit of the index"
@@ -115,8 +101,8 @@ def detect_format(content: bytes) -> str | None:
     return next((name for name, rule in _SIGNATURES.items() if rule.match(content)), None)
 
 
-def create_thumbnail(path: Path, size: int) -> bytes | SkipReason:
-    """Return the upright central square as an RGB JPEG of `size` pixels, with no metadata."""
+def create_thumbnail(path: Path, size: int, pixel_format: str = "jpeg") -> bytes | SkipReason:
+    """Return the result of `encode_square`."""
     try:
         with path.open("rb") as file:
             signature, file_bytes = file.read(SIGNATURE_BYTES), os.fstat(file.fileno()).st_size
@@ -133,10 +119,10 @@ def create_thumbnail(path: Path, size: int) -> bytes | SkipReason:
         with Image.open(path, formats=[image_format]) as image:
             if image_format == "TIFF" and not _is_tiff_photo(image):
                 return SkipReason.NOT_A_PHOTO
-            return _reduce_image(image, size)
+            return _reduce_image(image, size, pixel_format)
     except Image.DecompressionBombError:
         return SkipReason.TOO_LARGE
-    except _DECODER_ERRORS as error:
+    except DECODER_ERRORS as error:
         # Only the operating system sets errno. Its failure may be temporary.
         is_system_error = isinstance(error, OSError) and error.errno is not None
         return SkipReason.UNREADABLE if is_system_error else SkipReason.DAMAGED
@@ -144,7 +130,7 @@ def create_thumbnail(path: Path, size: int) -> bytes | SkipReason:
 
 def decode_thumbnail(thumbnail: bytes) -> Pixels:
     """Return an array of shape (size, size, 3)."""
-    with Image.open(io.BytesIO(thumbnail), formats=["JPEG"]) as image:
+    with Image.open(io.BytesIO(thumbnail), formats=["JPEG", "PNG"]) as image:
         return np.asarray(image)
 
 
@@ -165,57 +151,32 @@ def _is_tiff_photo(image: Image.Image) -> bool:
     return not is_preview and image.mode not in ("I", "F")
 
 
-def _reduce_image(image: Image.Image, size: int) -> bytes | SkipReason:
+def _reduce_image(image: Image.Image, size: int, pixel_format: str) -> bytes | SkipReason:
     if min(image.size) < MIN_SIDE:
         return SkipReason.TOO_SMALL
-    full_pixel_count = image.width * image.height
-    # JPEG decodes at up to an eighth of the size, and HEIC may have an embedded thumbnail.
-    image.draft(None, (2 * size, 2 * size))
+    full_pixel_count, uses_library_transform = image.width * image.height, pixel_format != "jpeg"
+    select_decoding_scale(image, size, pixel_format)
     # A progressive JPEG buffers all of its coefficients at any scale.
     pixel_count = full_pixel_count if image.info.get("progressive") else image.width * image.height
+    if uses_library_transform:  # It resizes before it crops.
+        pixel_count = max(pixel_count, size**2 * max(image.size) // min(image.size))
     if pixel_count > MAX_PIXEL_COUNT:
         return SkipReason.TOO_LARGE
     is_large = pixel_count > _MAX_CONCURRENT_PIXEL_COUNT
-    with _large_image_lock if is_large else contextlib.nullcontext():
-        square = _resize_central_square(image, size)
-        orientation = read_orientation(image)
-        image.close()  # Frees the pixels before the next large image is decoded.
-    if orientation in _TRANSPOSITIONS:
-        square = square.transpose(_TRANSPOSITIONS[orientation])
-    # A new image has no metadata, and shows transparent pixels as white.
-    thumbnail = Image.new("RGB", square.size, "white")
-    thumbnail.paste(square, mask=square if square.mode == "RGBA" else None)
-    output = io.BytesIO()
-    thumbnail.save(output, "JPEG", quality=95, subsampling="4:4:4")
-    return output.getvalue()
+    # Closing frees the pixels before the next large image is decoded.
+    with _large_image_lock if is_large else contextlib.nullcontext(), contextlib.closing(image):
+        if uses_library_transform and _is_misread_as_rgb(image):
+            return SkipReason.PROCESSOR_MISMATCH
+        return encode_square(image, size, pixel_format)
 
 
-def read_orientation(image: Image.Image) -> int | None:
-    """Return None if the EXIF data is invalid, which leaves the pixels usable."""
-    try:
-        return image.getexif().get(ExifTags.Base.Orientation) or 1
-    except _DECODER_ERRORS:
-        return None
-
-
-def _resize_central_square(image: Image.Image, size: int) -> Image.Image:
-    """Return an RGB or RGBA image."""
+def _is_misread_as_rgb(image: Image.Image) -> bool:
+    """`convert("RGB")` clips 16-bit gray, reveals erased content, and drops shapes in alpha."""
     image.load()
-    if image.mode.startswith("I;16"):
-        # `convert` would clip 16-bit values at 255 instead of scaling them.
-        image = Image.fromarray(_convert_wide_gray(image))
-    mode = "RGBA" if image.has_transparency_data else "RGB"
-    if image.mode != mode:
-        image = image.convert(mode)
-    side = min(image.size)
-    left, top = (image.width - side) / 2, (image.height - side) / 2
-    box = (left, top, left + side, top + side)
-    return image.resize((size, size), Image.Resampling.BICUBIC, box, reducing_gap=3)
-
-
-def _convert_wide_gray(image: Image.Image) -> Pixels:
-    """Pillow neither scales a TIFF's 12-bit samples nor inverts its 16-bit WhiteIsZero ones."""
-    tags = image.getexif() if image.format == "TIFF" else Image.Exif()
-    bit_count = int(np.max(tags.get(ExifTags.Base.BitsPerSample, 16)))
-    pixels: Pixels = (np.asarray(image) >> (bit_count - 8)).astype(np.uint8)
-    return ~pixels if tags.get(ExifTags.Base.PhotometricInterpretation) == 0 else pixels
+    if image.mode.startswith("I;16") or not image.has_transparency_data:
+        return image.mode.startswith("I;16")
+    image = image.convert("RGBA")
+    *color_deviations, alpha_deviation = ImageStat.Stat(image).stddev
+    hidden_mask = image.getchannel("A").point([255] + 255 * [0])
+    hidden_deviation = max(ImageStat.Stat(image, hidden_mask).stddev)
+    return hidden_deviation > _MAX_HIDDEN_DEVIATION or max(color_deviations) < alpha_deviation / 32

@@ -12,10 +12,10 @@ from mirelay.tasks.photos.decoding import (
     create_thumbnail,
     decode_thumbnail,
     detect_format,
-    read_orientation,
 )
 from mirelay.tasks.photos.index import compute_photo_hash
 from mirelay.tasks.photos.options import PhotoOptions, normalize_class_name
+from mirelay.tasks.photos.pixels import read_orientation
 
 _FORMATS = ("JPEG", "PNG", "WEBP", "HEIF")
 _MAX_PNG_CHUNK_BYTES = 1 << 20

@@ -7,7 +7,7 @@ import sqlite3
 from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from blake3 import blake3
@@ -25,12 +25,14 @@ from mirelay.tasks.photos.cache import (
 from mirelay.tasks.photos.decoding import Pixels, SkipReason, create_thumbnail, decode_thumbnail
 from mirelay.tasks.photos.identity import compute_content_hash
 from mirelay.tasks.photos.options import PhotoOptions
+from mirelay.tasks.photos.pixels import DECODER_ERRORS
 from mirelay.tasks.photos.scanning import PhotoFile, Scan, SkippedPath, scan_directory
 from mirelay.tasks.photos.similarity import compute_signature, find_originals
 from mirelay.tasks.task import TaskError
 from mirelay.weights.parallel import get_core_count
 
 MAX_CACHE_BYTES = 2 << 30
+_LOSSLESS_SIZE_RATIO = 4  # Scales that limit for PNG thumbnails.
 
 _MAX_THREAD_COUNT = 8
 _FILES_PER_COMMIT = 128  # An interruption loses at most this many files.
@@ -62,15 +64,18 @@ class PhotoIndex:
     cache: ThumbnailCache
     image_size: int
     is_contributed: bool
+    pixel_format: str = "jpeg"
 
     def read_pixels(self, index: int) -> Pixels:
         """A damaged thumbnail must not end a turn, so its source file replaces it."""
-        with contextlib.suppress(sqlite3.DatabaseError, OSError, Image.DecompressionBombError):
+        with contextlib.suppress(
+            sqlite3.DatabaseError, *DECODER_ERRORS, Image.DecompressionBombError
+        ):
             pixels = decode_thumbnail(self.cache.read_thumbnail(self.photo_hashes[index]))
             if pixels.shape == (self.image_size, self.image_size, 3):
                 return pixels
         path = self.cache.directory / os.fsdecode(self.paths[index])
-        thumbnail = create_thumbnail(path, self.image_size)
+        thumbnail = create_thumbnail(path, self.image_size, self.pixel_format)
         if (
             isinstance(thumbnail, SkipReason)
             or compute_content_hash(path.read_bytes()) != self.content_hashes[index]
@@ -95,14 +100,15 @@ def update_index(
     """Decode the files that are new or changed. `on_progress` may raise to cancel the update."""
     image_size, class_names = options.resolve_preset().image_size, options.get_class_names()
     scan = scan_directory(directory, class_names, is_contributed=is_contributed)
-    cache_path = get_cache_path(directory, image_size, class_names)
+    pixel_format = options.get_pixel_format()
+    cache_path = get_cache_path(directory, image_size, class_names, pixel_format)
 
     def update_cache() -> PhotoIndex:
         cache = ThumbnailCache(cache_path, directory)
         if checks_pages:
             cache.check_pages()
         new_files = _remove_outdated_records(cache, scan.files)
-        _decode_files(cache, directory, new_files, image_size, on_progress)
+        _decode_files(cache, directory, new_files, image_size, pixel_format, on_progress)
         cache.add_missing_signatures(_convert_thumbnail)
         _remove_excluded_copies(cache)
         index = _create_index(cache, scan, image_size, is_contributed)
@@ -110,7 +116,7 @@ def update_index(
             raise EmptyIndexError(
                 _describe_empty_index(directory, class_names, index.skipped_paths)
             )
-        return index
+        return replace(index, pixel_format=pixel_format)
 
     try:
         try:
@@ -128,7 +134,7 @@ def _convert_thumbnail(thumbnail: bytes) -> bytes:
     """Return the signature of a cached thumbnail."""
     try:
         return compute_signature(decode_thumbnail(thumbnail))
-    except (OSError, ValueError, Image.DecompressionBombError) as error:
+    except (*DECODER_ERRORS, Image.DecompressionBombError) as error:
         raise DamagedCacheError(f"a thumbnail cannot be decoded: {error}") from error
 
 
@@ -181,17 +187,19 @@ def _decode_files(
     directory: Path,
     files: Sequence[PhotoFile],
     image_size: int,
+    pixel_format: str,
     on_progress: IndexProgress | None,
 ) -> None:
     old_records = cache.read_records() if files else {}
     decode_file = functools.partial(
-        _decode_file, directory, image_size, old_records, get_active_review()
+        _decode_file, directory, image_size, pixel_format, old_records, get_active_review()
     )
+    max_bytes = MAX_CACHE_BYTES * (1 if pixel_format == "jpeg" else _LOSSLESS_SIZE_RATIO)
     # Pillow releases the interpreter lock while it decodes and resizes.
     executor = ThreadPoolExecutor(min(get_core_count(), _MAX_THREAD_COUNT), "photo-index")
     try:
         for start in range(0, len(files), _FILES_PER_COMMIT):
-            if cache.get_size_bytes() >= MAX_CACHE_BYTES and files[start].path not in old_records:
+            if cache.get_size_bytes() >= max_bytes and files[start].path not in old_records:
                 break
             batch = files[start : start + _FILES_PER_COMMIT]
             records, thumbnails = {}, {}
@@ -211,6 +219,7 @@ def _decode_files(
 def _decode_file(
     directory: Path,
     image_size: int,
+    pixel_format: str,
     old_records: Mapping[bytes, FileRecord],
     review: Review,
     file: PhotoFile,
@@ -221,7 +230,7 @@ def _decode_file(
     """
     path, thumbnail = directory / os.fsdecode(file.path), None
     if (record := old_records.get(file.path)) is None:
-        result = create_thumbnail(path, image_size)
+        result = create_thumbnail(path, image_size, pixel_format)
         if isinstance(result, SkipReason):
             return FileRecord(file.stamp, result), None
         thumbnail = result

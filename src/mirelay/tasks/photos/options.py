@@ -2,7 +2,7 @@
 
 import math
 import unicodedata
-from typing import Annotated, ClassVar, NamedTuple
+from typing import Annotated, ClassVar, Literal, NamedTuple
 
 import msgspec
 from msgspec import Meta
@@ -76,6 +76,9 @@ class PhotoOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_o
     def get_class_names(self) -> tuple[str, ...]:
         return ()
 
+    def get_pixel_format(self) -> str:
+        return "jpeg"
+
     def list_extras(self) -> list[str]:
         return []
 
@@ -103,12 +106,19 @@ class PhotoClassOptions(PhotoOptions, frozen=True, kw_only=True):
 
     `network init` replaces the default with 1. It applies only if a backbone is partly frozen.
     """
+    pixel_format: Literal["jpeg", "library"] = "jpeg"
+    """`library` gives the pixels of the export's processor. `network init` makes it the default.
+
+    `jpeg` scales 16-bit gray, puts transparent pixels on white, and compresses the result.
+    """
 
     def __post_init__(self) -> None:
         if self.backbone is None:
             super().__post_init__()
             if self.lora_rank or self.trainable_modules != ALL_MODULES:
                 raise ValueError("trainable_modules and lora_rank require a pretrained model")
+            if self.pixel_format == "library":
+                raise ValueError("pixel_format='library' requires a pretrained model")
         elif self.preset != _DEFAULT_PRESET or self.depth or self.patch_size:
             raise ValueError("preset, depth and patch_size do not apply to a pretrained model")
         labels: dict[str, int] = {}
@@ -122,6 +132,10 @@ class PhotoClassOptions(PhotoOptions, frozen=True, kw_only=True):
 
     def get_class_names(self) -> tuple[str, ...]:
         return self.class_names
+
+    def get_pixel_format(self) -> str:
+        """Return `jpeg`, or the name of the library."""
+        return self.backbone.library if self.backbone and self.pixel_format == "library" else "jpeg"
 
     def list_extras(self) -> list[str]:
         """Return the optional libraries that the model requires."""

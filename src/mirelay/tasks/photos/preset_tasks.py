@@ -164,7 +164,9 @@ class PhotoClassTask(_PhotoTask):
         return {**batch, "images": augment_photos(batch["images"], generator, is_strong)}
 
     def load_input(self, user_input: str) -> Batch:
-        thumbnail = create_thumbnail(Path(user_input), self._preset.image_size)
+        thumbnail = create_thumbnail(
+            Path(user_input), self._preset.image_size, self._options.get_pixel_format()
+        )
         if isinstance(thumbnail, SkipReason):
             raise TaskError(f"Cannot use the photo {user_input}: {thumbnail}.")
         return {"images": torch.tensor(decode_thumbnail(thumbnail))[None]}

@@ -24,7 +24,7 @@ base_model: {base_models}
 This model is <code>{base}</code>, fine-tuned by the contributors of a Mirelay network.
 The base model's license applies.
 
-{provenance}
+{usage}{provenance}
 """
 
 
@@ -69,6 +69,7 @@ def write_model_card(task: PretrainedTask, directory: Path, provenance: str) -> 
         library=backbone.library,
         base_models=msgspec.json.encode([backbone.name] if backbone.revision else []).decode(),
         base=html.escape(" ".join(base.split())).replace("[", "&#91;"),
+        usage=task.describe_usage(),
         provenance=provenance,
     )
     (directory / "README.md").write_text(text, "utf-8")

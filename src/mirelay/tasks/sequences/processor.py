@@ -1,5 +1,7 @@
 """A model's tokenizer and generation settings, as one JSON file that the network serves."""
 
+import json
+import re
 import tempfile
 from pathlib import Path
 from typing import Any
@@ -18,6 +20,11 @@ _FILE_NAMES = (
     "processor_config.json",
     "normalizer.json",
 )
+# The other generation settings change which token is selected, and the network applies none.
+_EXPORTED_SETTING = re.compile(
+    r"(?!forced)\w+_(token|to)_id|max_(length|new_tokens|initial_timestamp_index)|language|task"
+    r"|is_multilingual|forced_decoder_ids|return_timestamps|alignment_heads|cache_implementation"
+)
 
 
 def write_processor(path: Path, *components: Any) -> None:
@@ -34,6 +41,16 @@ def extract_processor(path: str, directory: Path) -> None:
     for name, text in _read_files(path).items():
         if name in _FILE_NAMES:
             (directory / name).write_bytes(text.encode())
+    settings = json.dumps(read_generation_settings(path), indent=2)
+    (directory / "generation_config.json").write_text(settings)
+
+
+def read_generation_settings(path: str) -> dict[str, Any]:
+    """Return settings that decode greedily, as validators and `model run` do."""
+    with report_library_errors("Cannot load the network's generation settings"):
+        stored = json.loads(_read_files(path)["generation_config.json"])
+        settings = {key: stored[key] for key in stored if _EXPORTED_SETTING.fullmatch(key)}
+    return settings | {"do_sample": False, "num_beams": 1}  # Pipelines have other defaults.
 
 
 def load_tokenizer(path: str) -> Any:

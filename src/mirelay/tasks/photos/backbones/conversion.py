@@ -43,7 +43,12 @@ def import_model(
         config = json.loads((directory / "config.json").read_bytes())
         library = "timm" if "architecture" in config else "transformers"
         # The placeholder, which freezes everything, applies until the model's blocks are known.
-        fields = {"trainable_modules": (), "view_count": 1, **task_options}
+        fields: dict[str, Any] = {
+            "trainable_modules": (),
+            "view_count": 1,
+            "pixel_format": "library",
+        }
+        fields |= task_options
         fields["backbone"] = {"name": name, "library": library}
         options = parse_options("photo-classes", fields, PhotoClassOptions)
         pretrained = LIBRARIES[library].load_model(directory, options)

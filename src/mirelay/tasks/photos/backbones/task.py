@@ -8,6 +8,7 @@ from torch import Generator, Tensor, nn
 
 from mirelay.tasks.photos.augmentation import select_views
 from mirelay.tasks.photos.backbones.libraries import LIBRARIES
+from mirelay.tasks.photos.model_code import generate_loader_code
 from mirelay.tasks.photos.options import PhotoBackbone, PhotoClassOptions
 from mirelay.tasks.photos.preset_tasks import PhotoClassTask
 from mirelay.tasks.pretrained.backbone import ALL_MODULES
@@ -47,6 +48,15 @@ class BackboneTask(PretrainedTask, PhotoClassTask):
 
     def save_model(self, model: Any, directory: Path) -> None:
         self._library.save_model(model, self.backbone, self.options, directory)
+        (directory / "photo_loader.py").write_text(generate_loader_code(self.options), "utf-8")
+
+    def describe_usage(self) -> str:
+        if self.options.pixel_format == "library":
+            return "The processor expects an upright 8-bit RGB photo.\n\n"
+        return (
+            "Read each file with `load_photo` of `photo_loader.py`, and pass the result to the "
+            "processor. It gives the pixels that the model was trained and scored on.\n\n"
+        )
 
     def adapt_checkpoint_tensor(self, name: str, tensor: Tensor) -> Tensor:
         return tensor  # The library has resampled it, and the preset's patch size does not apply.
