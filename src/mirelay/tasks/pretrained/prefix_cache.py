@@ -1,13 +1,14 @@
 """Keeps the output of a model's frozen layers for each example (journal/prefix-cache.md)."""
 
 import json
+import logging
 import os
 import shutil
 import sqlite3
 import tempfile
 import threading
-from collections.abc import Callable, Sequence
-from contextlib import closing, suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import torch
@@ -15,10 +16,13 @@ from blake3 import blake3
 from torch import Tensor, nn
 
 from mirelay.tasks.models.frozen_parameters import get_frozen_hash
+from mirelay.tasks.photos.cache import DamagedCacheError, is_damage_error
 from mirelay.tasks.pretrained.frozen_layers import compute_output, find_prefix, skip_modules
 
 _MAX_BYTES = 8 << 30
-_MAX_DISK_SHARE = 0.25  # Of the free space.
+_MAX_DISK_SHARE = 0.25  # Of the space that is free without the cache.
+
+_logger = logging.getLogger(__name__)
 
 
 class PrefixCache:
@@ -28,15 +32,13 @@ class PrefixCache:
     """
 
     def __init__(self) -> None:
-        free_bytes = shutil.disk_usage(tempfile.gettempdir()).free
-        self.max_bytes = min(_MAX_BYTES, int(_MAX_DISK_SHARE * free_bytes))
-        self.byte_count, self.is_full = 0, False
+        self.max_bytes, self.byte_count, self.is_full = _MAX_BYTES, 0, False
         self.shared_path: Path | None = None
         """Set before the first use, it lets offline runs on public data share their entries.
 
         Off by default, because that file outlives the process (journal/prefix-cache.md).
         """
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
         self._connections: dict[int, sqlite3.Connection] = {}  # A forked process needs its own.
         self._prefix_names: dict[str | None, list[str]] = {None: []}  # By the frozen hash.
 
@@ -57,18 +59,14 @@ class PrefixCache:
             self.byte_count, self.is_full = 0, False
 
     def open_directory(self, directory: Path, dataset_hash: str) -> None:
-        """Keep the entries across restarts. Delete a damaged file, and those of other datasets."""
-        self.clear_entries()
-        path, is_intact = directory / f"{dataset_hash}.sqlite", False
-        if path.exists():
-            with suppress(sqlite3.DatabaseError), closing(sqlite3.connect(path)) as connection:
-                is_intact = connection.execute("PRAGMA quick_check").fetchone() == ("ok",)
-        if not is_intact:
-            shutil.rmtree(directory, ignore_errors=True)
-        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        self.shared_path = path
-        self.clear_entries()  # Another thread may have opened the previous file again.
-        self.byte_count = path.stat().st_size if is_intact else 0
+        """Keep the entries across restarts. Delete those of other datasets."""
+        with self._lock:
+            self.clear_entries()
+            self.shared_path = path = directory / f"{dataset_hash}.sqlite"
+            if not path.exists():
+                shutil.rmtree(directory, ignore_errors=True)
+            directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            self.byte_count = path.stat().st_size if path.exists() else 0
 
     def run_model(
         self,
@@ -112,6 +110,9 @@ class PrefixCache:
         for buffer in model.buffers():  # A delta can change them.
             hasher.update(_get_bytes(buffer))
         keys = [_hash_tensor(item, hasher.digest()) for item in inputs]
+        with self._lock, self._handle_errors():
+            if self.byte_count > self._measure_free_bytes():  # Other files need the space.
+                self._delete_file()
         outputs = {row: self._read_entry(key, dtype) for row, key in enumerate(keys)}
         if rows := [row for row, output in outputs.items() if output is None]:
             with torch.no_grad():
@@ -122,19 +123,49 @@ class PrefixCache:
         return [output.to(device) for output in outputs.values() if output is not None]
 
     def _read_entry(self, key: bytes, dtype: torch.dtype) -> Tensor | None:
-        with self._lock, suppress(sqlite3.OperationalError):
-            query = "SELECT shape, content FROM entries WHERE key = ?"
-            for shape, content in self._get_connection().execute(query, [key]).fetchall():
+        rows = []
+        with self._lock, self._handle_errors():
+            query = "SELECT shape, content, checksum FROM entries WHERE key = ?"
+            rows = self._get_connection().execute(query, [key]).fetchall()
+        with self._handle_errors():
+            for shape, content, checksum in rows:
+                if not isinstance(content, bytes) or checksum != _hash_entry(key, shape, content):
+                    raise DamagedCacheError("an entry does not match its checksum")
                 return torch.frombuffer(bytearray(content), dtype=dtype).view(json.loads(shape))
         return None
 
     def _add_entry(self, key: bytes, output: Tensor) -> None:
         values = key, json.dumps(output.shape), _get_bytes(output)
-        with self._lock, suppress(sqlite3.OperationalError):  # A full disk costs only time.
-            self.is_full = self.byte_count + output.nbytes > self.max_bytes
+        checksum = _hash_entry(*values)
+        with self._lock, self._handle_errors():
+            disk_limit = _MAX_DISK_SHARE * (self._measure_free_bytes() + self.byte_count)
+            self.is_full = self.byte_count + output.nbytes > min(self.max_bytes, disk_limit)
             if not self.is_full:
-                self._get_connection().execute("REPLACE INTO entries VALUES (?, ?, ?)", values)
+                query = "REPLACE INTO entries VALUES (?, ?, ?, ?)"
+                self._get_connection().execute(query, (*values, checksum))
                 self.byte_count += output.nbytes
+
+    @contextmanager
+    def _handle_errors(self) -> Iterator[None]:
+        """A full disk, a locked file and a damaged one cost only time."""
+        with suppress(OSError):
+            try:
+                yield
+            except (sqlite3.DatabaseError, UnicodeDecodeError) as error:  # It can quote the schema.
+                if is_damage_error(error):
+                    path = self.shared_path or "in a temporary file"
+                    _logger.warning("Rebuilding the prefix cache %s: %s", path, error)
+                    self._delete_file()
+
+    def _delete_file(self) -> None:
+        with self._lock:
+            self.clear_entries()
+            for suffix in ("-wal", "-shm", "") if self.shared_path else ():
+                Path(f"{self.shared_path}{suffix}").unlink(missing_ok=True)
+
+    def _measure_free_bytes(self) -> int:
+        directory = self.shared_path.parent if self.shared_path else _find_temporary_directory()
+        return shutil.disk_usage(directory).free
 
     def _get_connection(self) -> sqlite3.Connection:
         if os.getpid() not in self._connections:
@@ -145,10 +176,23 @@ class PrefixCache:
                 "PRAGMA temp_store = FILE; PRAGMA page_size = 65536;"
                 f"PRAGMA synchronous = {'NORMAL' if self.shared_path else 'OFF'};"
                 f"PRAGMA journal_mode = {'WAL' if self.shared_path else 'MEMORY'};"
-                "CREATE TABLE IF NOT EXISTS entries (key BLOB PRIMARY KEY, shape, content)"
+                "PRAGMA wal_autocheckpoint = 64;"  # The default of 1,000 pages takes 64 MB.
+                "CREATE TABLE IF NOT EXISTS entries "
+                "(key BLOB PRIMARY KEY, shape, content, checksum)"
             )
             self._connections[os.getpid()] = connection
         return self._connections[os.getpid()]
+
+
+def _find_temporary_directory() -> str:
+    """SQLite prefers other directories for an unnamed database than Python does."""
+    names = (os.environ.get("SQLITE_TMPDIR", ""), os.environ.get("TMPDIR", ""), "/var/tmp")
+    usable_names = (name for name in names if os.access(name, os.W_OK | os.X_OK))
+    return next(usable_names, tempfile.gettempdir())
+
+
+def _hash_entry(key: bytes, shape: object, content: bytes | memoryview) -> bytes:
+    return blake3(key + repr(shape).encode()).update(content).digest(16)
 
 
 def _hash_tensor(tensor: Tensor, key: bytes) -> bytes:
