@@ -16,7 +16,7 @@ from mirelay.contributor.state import StateDirectory
 from mirelay.contributor.work import WorkOptions
 from mirelay.contributor.worker import Worker
 from mirelay.tasks.data.example_ids import count_shared_examples
-from mirelay.tasks.photos import decoding
+from mirelay.tasks.photos import decoding, pixels
 from mirelay.tasks.photos.cache import get_cache_path, remove_cache
 from mirelay.tasks.photos.dataset import load_photos, write_pack
 from mirelay.tasks.photos.identity import compute_content_hash
@@ -37,9 +37,9 @@ def encode_image(seed, image_format, **options):
 
 
 def change_resampler(monkeypatch):
-    resize = decoding._resize_central_square
+    resize = pixels._resize_central_square
     monkeypatch.setattr(
-        decoding,
+        pixels,
         "_resize_central_square",
         lambda image, size: resize(image, size).point(lambda value: value + 1),
     )

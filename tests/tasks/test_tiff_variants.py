@@ -6,7 +6,6 @@ import numpy as np
 import pytest
 from PIL import Image
 
-from mirelay.tasks.photos import decoding
 from mirelay.tasks.photos.cache import get_cache_path
 from mirelay.tasks.photos.decoding import create_thumbnail, decode_thumbnail
 from mirelay.tasks.photos.index import update_index
@@ -53,7 +52,9 @@ def test_index_of_an_earlier_decoder_decodes_its_tiff_files_again(tmp_path, monk
     write_gray_tiff(tmp_path / "misnamed.jpg", 12, False)
     options = PHOTO_OPTION_TYPES["masked-photos"](preset="micro")
     with monkeypatch.context() as patch:
-        patch.setattr(decoding, "_convert_wide_gray", lambda _: np.zeros((SIZE, SIZE), np.uint8))
+        patch.setattr(
+            "mirelay.tasks.photos.pixels._convert_wide_gray", lambda _: Image.new("L", (SIZE, SIZE))
+        )
         assert measure_error(update_index(tmp_path, options).read_pixels(0)) > 200
     with contextlib.closing(sqlite3.connect(get_cache_path(tmp_path, SIZE, ()))) as connection:
         connection.execute("PRAGMA user_version = 1")
