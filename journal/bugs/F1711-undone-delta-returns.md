@@ -22,7 +22,7 @@ With the offline probes of [F1710](F1710-product-with-the-metric.md), seed 21, t
 | Honest training on the undone turn's photos | 4 of 5 | 0 of 5 | 0 of 5 |
 | The delta, times a power from -0.5 to 0.25 | 20 of 20 | 20 of 20 | 20 of 20 |
 | The delta times the metric, which is mostly another delta | 0 of 5 | 0 of 5 | 0 of 5 |
-| The delta with noise of an equal norm in the metric | 5 of 5 | **0 of 5** | 5 of 5 |
+| The delta with noise of an equal norm in the metric, which was steep for Muon and flat for the others | 5 of 5 | **0 of 5** | 5 of 5 |
 
 On two small tasks, 0 of 144 comparisons refused an honest turn, at reverts of 1 to 12 versions. The Euclidean cosine was rejected: that noise lowers it to 0.06.
 
