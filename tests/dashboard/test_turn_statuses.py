@@ -33,8 +33,10 @@ def report_readiness(member):
 
 
 async def test_members_show_their_readiness_and_slots(page, network):
-    members = [await network.add_contributor() for _ in range(2)]
-    turns = [await member.start_turn() for member in members]
+    members = [await network.add_contributor() for _ in range(3)]
+    first_turn = await members[0].start_turn()
+    await network.operator.change_parameters({"slot_ms": 1000}, "Ends the later slots.")
+    await members[1].start_turn()
     await page.goto(network.invite.urls[0])
     badges = page.locator("#members .badge")
     await expect(badges).to_have_text(["training", "training"])
@@ -42,9 +44,11 @@ async def test_members_show_their_readiness_and_slots(page, network):
     await expect(badges).to_have_text(["submitting", "training"])
     report_readiness(members[1])
     await expect(badges).to_have_text(["submitting", "ready"])
-    await network.operator.change_parameters({"slot_ms": 1000}, "Starts the second slot.")
+    await members[0].send_request(WithdrawTurn(first_turn.turn_id))
+    last_turn = await members[2].start_turn()
+    report_readiness(members[2])
     await expect(badges).to_have_text(["submitting", "submitting"])
-    await members[1].submit_turn(turns[1])
+    await members[2].submit_turn(last_turn)
     await expect(badges).to_have_text(["preparing", "submitted"])
 
 

@@ -86,7 +86,11 @@ def test_random_fault_schedules_keep_every_promise():
         *(name.replace("inject_", "fault.") for name in faults),
         *(f"moment.{moment}" for moment in MOMENTS),
         # The simulation has no certificates. end_to_end/test_history_conflicts.py covers REJECTED.
-        *(f"handover.{cause.name.lower()}" for cause in Cause if cause is not Cause.REJECTED),
+        # Its replicas all have one release. replica/test_handover.py covers RETIRED_RULES.
+        *(
+            f"handover.{item.name.lower()}"
+            for item in {*Cause} - {Cause.REJECTED, Cause.RETIRED_RULES}
+        ),
         *(f"outcome.{outcome}" for outcome in Outcome),
         *(f"behavior.{behavior}" for behavior in BEHAVIORS),
         *(f"slot.{slot}" for slot in SlotState),

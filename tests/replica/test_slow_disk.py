@@ -18,6 +18,7 @@ async def test_disk_timeout_grows_with_the_segment_that_is_synced(monkeypatch, s
     monkeypatch.setattr("mirelay.replica.routes.uploads._HUNG_DISK_S", 0.5)
     runtime, blobs, is_committed = Mock(), Mock(), threading.Event()
     runtime.core.inventory.is_stored.return_value = False
+    runtime.core.inventory.has_hash.return_value = False
     blobs.get_path().stat().st_size = size_bytes
     loop = asyncio.get_running_loop()
 

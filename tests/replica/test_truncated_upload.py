@@ -15,6 +15,7 @@ from mirelay.storage.blobs import BlobStore
 async def test_truncated_segment_can_be_uploaded_again(tmp_path, monkeypatch):
     runtime, blobs, content = Mock(), BlobStore(tmp_path), b"segment"
     runtime.core.inventory.is_stored.return_value = False
+    runtime.core.inventory.has_hash.return_value = False
     declaration = UploadDeclaration(1, 0, describe_blob(content))
     uploads = UploadApi(runtime, blobs, Mock(), Mock())
 
