@@ -16,3 +16,6 @@ That was undone: it [released the task's file locks](F985-scan-releases-file-loc
 **Tests.** Two tests in `tests/contributor/test_appended_files.py` are expected to fail.
 
 **Superseded.** Without fees, this code and its tests were [deleted](../contributor-under-slots.md).
+
+**What remains.** A changed stamp still reloads the data within a turn, and a loader's own lock file changes one. Taking the stamps after the load would end that,
+but miss a file that is deleted during the load, so it was not built. `test_lock_file_of_a_custom_loader_causes_no_reload` in `tests/contributor/test_resumed_turn.py` is expected to fail.

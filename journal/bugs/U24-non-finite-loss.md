@@ -19,3 +19,5 @@ Each step now copies the buffers and reads the losses on the host. That cost was
 **Limits.** A finite loss with a non-finite gradient, such as `sqrt(0)`, still fails the self-check: early updates apply gradients
 during the backward pass, so that step cannot be undone. A NaN input in a turn's first batch leaves Muon without whitening
 for that turn.
+
+**Test of that limit.** `test_example_with_a_non_finite_gradient_is_skipped` in `tests/tasks/test_non_finite_losses.py` is expected to fail.

@@ -1,6 +1,8 @@
+import asyncio
 import base64
 import os
 import pty
+import shutil
 import subprocess
 import sys
 import termios
@@ -10,12 +12,14 @@ import unicodedata
 
 import pytest
 
-from mirelay.contributor.examples import UsedExamples
+from mirelay.cli.sessions import Session
 from mirelay.contributor.key_backup import KeyBackupError, decode_backup, encode_backup
-from mirelay.contributor.state import StateDirectory
+from mirelay.contributor.requirements import Limits
+from mirelay.contributor.state import StateDirectory, StateError
 from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.tokens import Invite
 from mirelay.storage.keys import KeyFileError
+from tests.contributor.network import run_network
 from tests.support.commands import get_error_message, run_mirelay, run_mirelay_json
 
 INVITE = Invite("a" * 64, "authority", ("https://127.0.0.1:1",))
@@ -166,10 +170,27 @@ def test_terminal_is_asked_for_the_passphrase_twice(state, tmp_path, monkeypatch
     assert decode_backup(text, lambda: PASSPHRASE)[0].seed == state.load_key().seed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F1750: no backup has the record")
-def test_restored_account_knows_its_used_examples(state, tmp_path):
-    UsedExamples(state).add_submission(1, "hash", bytes(8))
-    run_mirelay("key", "backup", "-o", tmp_path / "backup.txt", "--directory", state.path)
-    run_mirelay("key", "restore", tmp_path / "backup.txt", "--directory", tmp_path / "new")
-    (restored := StateDirectory(tmp_path / "new")).load_key()
-    assert len(UsedExamples(restored).ids) == 1
+async def test_restored_account_knows_its_used_examples(tmp_path):
+    """F1750: otherwise it takes no turn."""
+
+    async def restore_account(name, *options):
+        arguments = ("key", "restore", tmp_path / "key.txt", "--directory", tmp_path / name)
+        await asyncio.to_thread(run_mirelay, *arguments, *options)
+        return StateDirectory(tmp_path / name)
+
+    async def verify_contribution(directory):
+        with directory.lock_device() as device:
+            data_path = network.create_options().data_path
+            await Session(device, data_path, None, Limits()).verify_contribution(None)
+
+    async with run_network(tmp_path) as network:
+        state = await network.create_account()
+        (tmp_path / "key.txt").write_text(encode_backup(state.load_key(), state.load_invite()))
+        await verify_contribution(await restore_account("before-any-turn"))
+        await network.contribute(state)
+        for name in ("copied", "new"):
+            with pytest.raises(StateError, match=r"another machine.*used-examples.msgpack"):
+                await verify_contribution(await restore_account(name))
+        shutil.copy(state.used_examples_path, tmp_path / "copied")
+        await verify_contribution(StateDirectory(tmp_path / "copied"))
+        await verify_contribution(await restore_account("new", "--new-data"))

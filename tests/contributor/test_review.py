@@ -9,6 +9,8 @@ import pytest
 from PIL import Image
 from playwright.async_api import expect
 
+from mirelay.contributor.decision_contents import read_photo_id
+from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.review.server import serve_review
 from mirelay.contributor.review.session import Decision, Query, ReviewSession
 from mirelay.contributor.review.suggestions import ClassSuggester
@@ -199,7 +201,6 @@ async def test_new_files_appear_without_a_decision(tmp_path):
         await wait_for_condition(lambda: list_keys(session, "unlabelled"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F1843: it keeps its first path")
 async def test_excluded_conversation_has_its_current_line(tmp_path):
     task = create_specification("chat", import_chat(tmp_path)[0].task._options)
     records = [create_conversation("Hi", reply) for reply in ("Public", "Private")]
@@ -209,3 +210,25 @@ async def test_excluded_conversation_has_its_current_line(tmp_path):
     write_records(tmp_path / "a.jsonl", *records[::-1])
     await session.load_items()
     assert list(list_keys(session, "excluded")) == ["a.jsonl:1"]
+
+
+async def test_page_marks_a_photo_once_a_turn_has_used_it(tmp_path, page):
+    path = write_photos(tmp_path / "data/cat", [1, 2]) / "2.jpg"
+    session = await start_session(tmp_path)
+    async with serve_review(session) as url, run_in_background(session.reload_after_decisions()):
+        await page.goto(url)
+        await expect(page.locator(".item")).to_have_count(2)
+        UsedExamples(StateDirectory(tmp_path / "state")).add_ids(read_photo_id(path))
+        marked = page.locator(".item", has_text="A turn has used this")
+        await expect(marked).to_contain_text("cat/2.jpg", timeout=60_000)
+
+
+@pytest.mark.xfail(strict=True, raises=KeyError, reason="F1843: no decision removes a label")
+async def test_label_can_be_removed(tmp_path):
+    write_photos(tmp_path / "data/Camera", [1])
+    session = await start_session(tmp_path)
+    (key,) = list_keys(session, "unlabelled").values()
+    for name in ("dog", ""):
+        session.apply_decision(Decision(labels={key: name}))
+    await session.load_items()
+    assert list(list_keys(session, "unlabelled")) == ["Camera/1.jpg"]

@@ -69,3 +69,15 @@ def test_no_example_is_named_if_every_loss_is_non_finite(caplog):
     dataset.inputs[:] = torch.nan
     weights, _ = train_steps(dataset, INDICES, 2)
     assert not np.isfinite(weights.parameters).all() and not caplog.text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="U24: gradients are not checked")
+def test_example_with_a_non_finite_gradient_is_skipped(monkeypatch):
+    def compute_losses(task, model, batch, generator):
+        return (model(batch["inputs"])[:, 0].square() * batch["divisors"]).sqrt()
+
+    monkeypatch.setattr(RegressionTask, "compute_losses", compute_losses)
+    dataset = TableDataset()
+    dataset.divisors[3] = 0
+    weights, _ = train_steps(dataset, INDICES, 1)
+    assert np.isfinite(weights.parameters).all()

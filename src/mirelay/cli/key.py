@@ -65,9 +65,14 @@ def back_up_key(output: Path | None, is_unencrypted: bool, directory: StateDirec
 
 @key.command("restore")
 @click.argument("file", type=click.File("rb"))
+@click.option(
+    "--new-data",
+    is_flag=True,
+    help="Contribute without the old machine's records of used and excluded examples.",
+)
 @directory_option
 @json_option
-def restore_key(file: BinaryIO, directory: StateDirectory, as_json: bool) -> None:
+def restore_key(file: BinaryIO, new_data: bool, directory: StateDirectory, as_json: bool) -> None:
     """Restore the account in FILE. With - as FILE, paste the text and press Ctrl-D.
 
     Without a terminal, an encrypted backup needs MIRELAY_PASSPHRASE.
@@ -77,12 +82,13 @@ def restore_key(file: BinaryIO, directory: StateDirectory, as_json: bool) -> Non
     lines = [f"Restored account {signing_key.public_key}."]
     if damaged_path is not None:
         lines.append(f"The damaged key file is kept as {damaged_path}.")
-    if not directory.used_examples_path.exists():
+    if new_data:
+        directory.restore_marker_path.unlink(missing_ok=True)
+    elif not directory.used_examples_path.exists():
         lines.append(
-            "A turn on examples that an earlier turn used earns nothing. Contribute new data, "
-            f"or copy the old machine's record of them to {directory.used_examples_path}."
+            f"The backup has no used examples or exclusions. {directory.describe_missing_records()}"
         )
-    if not any(directory.path.glob("selection-*.json")):
+    elif not any(directory.path.glob("selection-*.json")):
         lines.append(
             "The backup has no exclusions, labels or confirmations. Before you contribute, copy "
             f"the old machine's selection-*.json and review-*.json to {directory.path}."

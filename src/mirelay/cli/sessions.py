@@ -61,6 +61,7 @@ from mirelay.tasks.pretrained.extras import require_network_extras
 from mirelay.tasks.task import TaskError
 
 _CONFIRMATION_TIMEOUT_S = 1.5
+_TURN_CHECK_INTERVAL_S = 0.1
 
 
 def create_limits(
@@ -155,6 +156,7 @@ class Session:
             await require_turn_terms(client, self._account_id, max_deposit)
             await require_open_network(client)
             account = await client.get_account_or_empty(self._account_id)
+            self._device.directory.require_used_examples(has_turns=bool(account.turn_ids))
             deposit = (await client.get_parameters()).deposit
             if not account.turn_ids and account.total_balance < deposit:
                 raise click.ClickException(describe_missing_deposit(deposit))
@@ -188,8 +190,18 @@ class Session:
 
     def prepare_data(self, task: TaskSpecification, min_photo_count: int = 0) -> None:
         """Index photos before the wait in the queue, because that can take longer than a call."""
-        if self._is_training:  # Its lease is running, and the trainer loads the index too.
-            return
+        if not self._is_training:  # Otherwise its lease is running, so `take_turns` reports later.
+            self._report_data(task, min_photo_count)
+
+    async def _report_after_training(self, contributor: Contributor) -> None:
+        if self._is_training:
+            task = await fetch_task(contributor.client, self._device.directory.path)
+            while contributor.core.reply is None or contributor.core.turn_machine is not None:  # noqa: ASYNC110
+                await asyncio.sleep(_TURN_CHECK_INTERVAL_S)
+            await asyncio.to_thread(self._report_data, task, 0)
+        await asyncio.Event().wait()
+
+    def _report_data(self, task: TaskSpecification, min_photo_count: int) -> None:
         options = msgspec.json.decode(task.options_json)
         with (
             contextlib.suppress(*[TaskError] * self._has_pending_turn),  # Its receipt comes first.
@@ -232,6 +244,7 @@ class Session:
                     work = run_until_first_exit(
                         *([] if allow_battery else [watch_battery(contributor.set_availability)]),
                         *(watch(contributor) for watch in self.watchers),
+                        self._report_after_training(contributor),
                         inhibit_sleep(lambda: contributor.core.needs_heartbeats),
                         display.run(activity.get_activity),
                         activity.refresh_overview(),

@@ -46,6 +46,8 @@ class Item(NamedTuple):
     albums: frozenset[bytes] = frozenset()
     """Of its copies."""
     is_used: bool = True
+    is_skipped: bool = False
+    """Such a record only gives its exclusion the current line number."""
     label: str = ""
     stamp: str = ""
     text: str = ""
@@ -132,6 +134,8 @@ def _iterate_sequences(reader: ExampleReader, data_path: Path) -> Iterator[Item]
     for location, ids in reader.content_ids.items():
         for content_id in () if location in hashes else ids:
             albums[content_id].add(get_album(*location))
+        if location[1] and location not in hashes:
+            yield Item(b"%s:%d" % location, location[0], frozenset(ids), is_skipped=True)
     for (path, line_number), digests in hashes.items():
         first, *others = (reader.examples[digest] for digest in digests)
         tokens = [*first.tokens, *(token for item in others for token in item.tokens[1:])]

@@ -45,6 +45,7 @@ function createCard(item) {
     createElement("input", { type: "checkbox", item }),
     createElement("strong", {}, item.label && query.view === "unlabelled" ? `${item.label}?` : item.label),
     createElement("small", {}, item.name),
+    item.is_trained ? createElement("small", {}, "A turn has used this. An exclusion cannot undo that.") : "",
     item.text && createElement("p", { dir: "auto" }, item.text),
   );
 }

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from mirelay.contributor.data_stamps import read_data_stamps
 from mirelay.contributor.decision_contents import read_contents, read_photo_id, refresh_selection
+from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.review.items import Item, list_items
 from mirelay.contributor.selections import (
     get_data_root,
@@ -23,7 +24,7 @@ from mirelay.contributor.selections import (
     read_decision_stamps,
     update_review,
 )
-from mirelay.contributor.state import StateDirectory
+from mirelay.contributor.state import StateDirectory, StateError
 from mirelay.protocol.network import TaskSpecification
 from mirelay.protocol.types import Message
 from mirelay.tasks.data.selection import Exclusion, Label, Review, create_label, iterate_ancestors
@@ -63,6 +64,8 @@ class ReviewSession:
         self._root = get_data_root(data_path)
         self._exclusions = self._load_exclusions()
         self._listed_stamps: object = None
+        self._skipped_records: list[Item] = []
+        self._trained_ids = frozenset[bytes]()
         self._is_outdated = asyncio.Event()
         self._status = ""
         self.has_unlabelled_items = asyncio.Event()
@@ -73,7 +76,11 @@ class ReviewSession:
         self._is_outdated.clear()
         stamps = await asyncio.to_thread(self._read_stamps)
         items = await asyncio.to_thread(self._list_items)
+        self._trained_ids = await asyncio.to_thread(self._read_trained_ids)
+        skipped_records = [item for item in items if item.is_skipped]
+        items = [item for item in items if not item.is_skipped]
         if not self._is_outdated.is_set():
+            self._skipped_records = skipped_records
             self.items, self._status = {_get_key(item): item for item in items}, ""
             self._exclusions, self._listed_stamps = self._load_exclusions(), stamps
         if not all(item.is_used for item in items):
@@ -94,7 +101,7 @@ class ReviewSession:
                 scan_s = time.monotonic() - start_time
                 if self._is_outdated.is_set() or stamps != self._listed_stamps:
                     await self.load_items()
-            except (TaskError, OSError) as error:
+            except (TaskError, StateError, OSError) as error:
                 self._is_outdated.clear()
                 self._listed_stamps = None
                 self._status = f"Your decisions are saved, but this list is outdated: {error}"
@@ -128,7 +135,8 @@ class ReviewSession:
             "items": [
                 {
                     "key": _get_key(item),
-                    "name": _decode_path(item.path),
+                    "name": _decode_path(self._find_current_path(item, query)),
+                    "is_trained": not self._trained_ids.isdisjoint(item.ids),
                     "label": "" if query.view == "excluded" else self._get_label(item),
                     "text": item.text,
                     "media_type": item.media_type,
@@ -219,7 +227,25 @@ class ReviewSession:
 
     def _read_stamps(self) -> object:
         task = replace(self._task, options_json="{}")  # Without classes, it has unlabelled photos.
-        return read_decision_stamps(self._directory), read_data_stamps(task, self._data_path)
+        path = self._directory.used_examples_path
+        return (
+            read_decision_stamps(self._directory),
+            read_data_stamps(task, self._data_path),
+            path.exists() and path.stat().st_mtime_ns,
+        )
+
+    def _read_trained_ids(self) -> frozenset[bytes]:
+        return frozenset(UsedExamples(self._directory).ids.astype("<u8").view("V8").tolist())
+
+    def _find_current_path(self, item: Item, query: Query) -> bytes:
+        """An excluded record can have moved to another line."""
+        records = self._skipped_records if query.view == "excluded" and _is_record(item) else ()
+        # The record itself has more of the ids than one that it continues.
+        matches = [record for record in records if record.ids <= item.ids]
+        best = max(
+            matches, key=lambda other: (len(other.ids), other.path == item.path), default=item
+        )
+        return best.path
 
     def _get_label(self, item: Item) -> str:
         return item.label or self.suggestions.get(item.path, ("",))[0]
@@ -231,8 +257,11 @@ class ReviewSession:
 
 def _get_key(item: Item | Exclusion) -> str:
     """An edit can move another record to the same line, so a record's key includes its content."""
-    is_record = b":" in item.path and item.path.rpartition(b":")[2].isdigit()
-    return item.path.hex() + (min(item.ids, default=b"").hex() if is_record else "")
+    return item.path.hex() + (min(item.ids, default=b"").hex() if _is_record(item) else "")
+
+
+def _is_record(item: Item | Exclusion) -> bool:
+    return b":" in item.path and item.path.rpartition(b":")[2].isdigit()
 
 
 def _add_decisions(
