@@ -13,3 +13,15 @@ async def network(tmp_path):
 
     async with run_network(tmp_path) as running_network:
         yield running_network
+
+
+@pytest.fixture
+async def trainer(network):
+    import numpy as np
+
+    from mirelay.contributor.trainer import Trainer
+
+    task = (await network.client.get_genesis()).task
+    trainer = Trainer(task, None, network.create_options().data_path)
+    trainer.select_examples(np.empty(0, np.uint64))
+    return trainer

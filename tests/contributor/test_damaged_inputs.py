@@ -7,17 +7,8 @@ from mirelay.client.errors import InvalidResponseError
 from mirelay.client.metric_files import MetricFiles
 from mirelay.contributor.head_tracker import HeldVersion
 from mirelay.contributor.submission import SelfCheckError
-from mirelay.contributor.trainer import Trainer
 from mirelay.contributor.work import fetch_terms
 from mirelay.validator.terms import TermsReader
-
-
-@pytest.fixture
-async def trainer(network):
-    task = (await network.client.get_genesis()).task
-    trainer = Trainer(task, None, network.create_options().data_path)
-    trainer.select_examples(np.empty(0, np.uint64))
-    return trainer
 
 
 def flip_last_bit(path):

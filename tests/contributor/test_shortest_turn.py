@@ -11,7 +11,6 @@ from mirelay.cli import sessions
 from mirelay.contributor.check import findings, practice
 from mirelay.contributor.head_tracker import HeldVersion
 from mirelay.contributor.requirements import Limits
-from mirelay.contributor.trainer import Trainer
 from mirelay.contributor.work import fetch_terms
 from mirelay.operator.configuration.minimum_turn import fit_earlier_timeout
 from mirelay.protocol.network import RecipeRecord
@@ -20,14 +19,6 @@ from mirelay.validation.public_limits import encode_limits
 from tests.contributor.network import calibrate_once
 from tests.contributor.scripted import CrashingContributor
 from tests.contributor.test_findings import RESULT, TERMS
-
-
-@pytest.fixture
-async def trainer(network):
-    task = (await network.client.get_genesis()).task
-    trainer = Trainer(task, None, network.create_options().data_path)
-    trainer.select_examples(np.empty(0, np.uint64))
-    return trainer
 
 
 async def test_startup_includes_the_steps_for_the_minimum_of_the_task(network, trainer):
