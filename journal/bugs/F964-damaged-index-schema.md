@@ -9,8 +9,10 @@
 **Fix.** Every database error causes one rebuild, except those of locks, permissions and the disk. Paths, hashes, signatures and thumbnails are validated as they are read.
 The three cases now pass `check`. None of 1,916 random bit flips raised an error.
 
-**Not detected.** 70 of those flips changed the ids of the index, because a hash stays well-formed. Records have no checksum.
+**Second fix.** 70 of those flips changed the ids of the index, because a hash stays well-formed. Records and signatures now have checksums, which each update verifies,
+and a thumbnail's pixels are compared with its hash at each read. Triggers remove a rewritten row's checksum, so 0.4.0 can share the index. An existing row is trusted once.
+The random flips were not repeated.
 
-**Cost.** None measured.
+**Cost.** Each update of an index of 50,000 photos takes 0.36 s more (one run, on busy cores).
 
-**Tests.** The tests of invalid values and of a damaged schema in `tests/tasks/test_damaged_photo_index.py`.
+**Tests.** The tests of invalid values, of well-formed damage and of a damaged schema in `tests/tasks/test_damaged_photo_index.py`.

@@ -121,3 +121,30 @@ def test_index_with_a_damaged_schema_is_rebuilt(tmp_path, marker, offset, mask):
 
     create_damaged_index(tmp_path, flip_bit)
     assert len(read_photos(update_index(write_photos(tmp_path, [30]), OPTIONS))) == 31
+
+
+@pytest.mark.parametrize("column", ["content_hashes", "photo_hashes", "signature", "thumbnail"])
+def test_well_formed_damage_changes_no_result(tmp_path, column):
+    """F964"""
+
+    def read_results():
+        index = update_index(tmp_path, OPTIONS)
+        pixels = np.stack(read_photos(index)).tolist()
+        return index.content_hashes, index.photo_hashes, index.cache.read_signatures(), pixels
+
+    index = update_index(write_photos(tmp_path, range(4)), OPTIONS)
+    first, second = index.photo_hashes[:2]
+    statement, *values = {
+        "content_hashes": ("contents SET content_hash = ? WHERE path = ?", first, index.paths[0]),
+        "photo_hashes": ("files SET photo_hash = ? WHERE path = ?", second, index.paths[0]),
+        "signature": ("signatures SET signature = ? WHERE photo_hash = ?", b"x" * 192, first),
+        "thumbnail": (
+            "thumbnails SET jpeg = ? WHERE photo_hash = ?",
+            index.cache.read_thumbnail(second),
+            first,
+        ),
+    }[column]
+    expected, path = read_results(), get_cache_path(tmp_path, OPTIONS.image_size, ())
+    with closing(sqlite3.connect(path)) as connection, connection:
+        assert connection.execute(f"UPDATE {statement}", values).rowcount == 1
+    assert read_results() == expected

@@ -44,7 +44,8 @@ def index_with_progress(
     if task_name not in PHOTO_OPTION_TYPES or not path.is_dir():
         return
     # Imported here, because the other tasks need neither Pillow nor SQLite.
-    from mirelay.tasks.photos.index import update_index
+    from mirelay.tasks.photos.decoding import SkipReason
+    from mirelay.tasks.photos.index import find_black_photos, update_index
 
     photo_options = parse_options(task_name, options, PHOTO_OPTION_TYPES[task_name])
     require_extras(photo_options.list_extras())
@@ -69,6 +70,9 @@ def index_with_progress(
         lines.append(f"By class: {', '.join(items)}.")
     lines += _write_report(index.skipped_paths, index.cache.report_path)
     click.echo("\n".join(lines), err=True)
+    black_count = len(find_black_photos(index.cache).intersection(index.photo_hashes))
+    if 2 * black_count > len(index.photo_hashes):  # Only a contributor's are skipped.
+        raise TaskError(f"Most photos in {format_path(path)} are {SkipReason.BLACK}.")
     if len(index.photo_hashes) < min_photo_count:
         raise TaskError(f"{lines[0]} A turn needs at least {min_photo_count}.")
 

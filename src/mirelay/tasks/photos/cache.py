@@ -49,6 +49,19 @@ CREATE TABLE IF NOT EXISTS signatures (photo_hash BLOB PRIMARY KEY, signature BL
 CREATE TRIGGER IF NOT EXISTS remove_signature AFTER DELETE ON thumbnails BEGIN
     DELETE FROM signatures WHERE photo_hash = old.photo_hash;
 END;
+CREATE TABLE IF NOT EXISTS checksums (key BLOB PRIMARY KEY, checksum BLOB NOT NULL) WITHOUT ROWID;
+"""
+# An earlier release also runs these, so its writes do not look like damage.
+_SCHEMA += "".join(
+    f"CREATE TRIGGER IF NOT EXISTS reset_checksum_{table}_{row} AFTER {event} ON {table} BEGIN "
+    f"DELETE FROM checksums WHERE key = {row}.{key}; END;"
+    for table, key in (("files", "path"), ("contents", "path"), ("signatures", "photo_hash"))
+    for event, row in (("INSERT", "new"), ("DELETE", "old"))
+)
+_CHECKSUM_QUERY = """
+SELECT path AS key, hash_values(stamp, photo_hash, content_hash) AS value
+FROM files JOIN contents USING (path, stamp)
+UNION ALL SELECT photo_hash, hash_values(signature) FROM signatures
 """
 
 
@@ -132,6 +145,10 @@ def _parse_result(photo_hash: object, skip_reason: str) -> bytes | SkipReason:
     return SkipReason[skip_reason]
 
 
+def _hash_values(*values: object) -> bytes:
+    return blake3(repr(values).encode()).digest(8)
+
+
 class ThumbnailCache:
     """Several processes may use one cache. Opening it removes the obsolete ones."""
 
@@ -149,6 +166,7 @@ class ThumbnailCache:
             path, timeout=_BUSY_TIMEOUT_S, check_same_thread=False, cached_statements=0
         )
         weakref.finalize(self, self._connection.close)
+        self._connection.create_function("hash_values", -1, _hash_values, deterministic=True)
         self._connection.executescript(_SCHEMA)
         if self._connection.execute("PRAGMA user_version").fetchone()[0] < _DECODER_REVISION:
             self.remove_records(
@@ -189,6 +207,21 @@ class ThumbnailCache:
         """Read the whole file. Raise `sqlite3.DatabaseError` if its structure is damaged."""
         if (result := self._connection.execute("PRAGMA quick_check(1)").fetchone()[0]) != "ok":
             raise DamagedCacheError(result)
+
+    def verify_checksums(self) -> None:
+        """Raise `DamagedCacheError` if a record or signature has changed since its checksum."""
+        query = (
+            f"SELECT 1 FROM ({_CHECKSUM_QUERY}) JOIN checksums USING (key) WHERE value != checksum"
+        )
+        if self._connection.execute(query).fetchall():
+            raise DamagedCacheError("a record or signature does not match its checksum")
+
+    def add_missing_checksums(self) -> None:
+        with self._connection as connection:
+            connection.execute(
+                f"INSERT OR IGNORE INTO checksums SELECT * FROM ({_CHECKSUM_QUERY}) "
+                "WHERE key NOT IN (SELECT key FROM checksums)"
+            )
 
     def read_signatures(self) -> dict[bytes, bytes]:
         rows = self._connection.execute("SELECT photo_hash, signature FROM signatures")

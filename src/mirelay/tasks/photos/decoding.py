@@ -80,6 +80,7 @@ class SkipReason(enum.StrEnum):
         "processor misreads; save it as an opaque 8-bit file, or create the network with "
         'task_options.pixel_format="jpeg"'
     )
+    BLACK = "almost black; if it is a 16-bit file with 10-bit values, scale them to all 16 bits"
     UNREADABLE = "unreadable"
     NO_HEIC_DECODER = "HEIC, which needs `pip install pillow-heif`"
     CACHE_FULL = "beyond the size limit of the index"

@@ -2,14 +2,16 @@
 
 import contextlib
 import functools
+import itertools
 import os
 import sqlite3
-from collections import Counter
-from collections.abc import Callable, Mapping, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from pathlib import Path
 
+import numpy as np
 from blake3 import blake3
 from PIL import Image
 
@@ -27,13 +29,14 @@ from mirelay.tasks.photos.identity import compute_content_hash
 from mirelay.tasks.photos.options import PhotoOptions
 from mirelay.tasks.photos.pixels import DECODER_ERRORS
 from mirelay.tasks.photos.scanning import PhotoFile, Scan, SkippedPath, scan_directory
-from mirelay.tasks.photos.similarity import compute_signature, find_originals
+from mirelay.tasks.photos.similarity import SIGNATURE_BYTES, compute_signature, find_originals
 from mirelay.tasks.task import TaskError
 from mirelay.weights.parallel import get_core_count
 
 MAX_CACHE_BYTES = 2 << 30
 _LOSSLESS_SIZE_RATIO = 4  # Scales that limit for PNG thumbnails.
 
+_MAX_BLACK_LEVEL = 5  # 10 bits reach 3, and JPEG adds its error.
 _MAX_THREAD_COUNT = 8
 _FILES_PER_COMMIT = 128  # An interruption loses at most this many files.
 
@@ -72,7 +75,7 @@ class PhotoIndex:
             sqlite3.DatabaseError, *DECODER_ERRORS, Image.DecompressionBombError
         ):
             pixels = decode_thumbnail(self.cache.read_thumbnail(self.photo_hashes[index]))
-            if pixels.shape == (self.image_size, self.image_size, 3):
+            if compute_photo_hash(pixels) == self.photo_hashes[index]:
                 return pixels
         path = self.cache.directory / os.fsdecode(self.paths[index])
         thumbnail = create_thumbnail(path, self.image_size, self.pixel_format)
@@ -107,10 +110,14 @@ def update_index(
         cache = ThumbnailCache(cache_path, directory)
         if checks_pages:
             cache.check_pages()
-        new_files = _remove_outdated_records(cache, scan.files)
+        cache.verify_checksums()
+        # The index may be too small for all files. A ledger commits to the operator's selection.
+        files = _interleave_classes(scan.files) if is_contributed else scan.files
+        new_files = _remove_outdated_records(cache, files)
         _decode_files(cache, directory, new_files, image_size, pixel_format, on_progress)
         cache.add_missing_signatures(_convert_thumbnail)
         _remove_excluded_copies(cache)
+        cache.add_missing_checksums()
         index = _create_index(cache, scan, image_size, is_contributed)
         if not index.photo_hashes:
             raise EmptyIndexError(
@@ -130,10 +137,30 @@ def update_index(
         raise TaskError(f"cannot write the photo index {cache_path}: {error}") from error
 
 
+def find_black_photos(cache: ThumbnailCache) -> set[bytes]:
+    """Return the hashes of the thumbnails that have only the levels of 10 bits out of 16."""
+    signatures = cache.read_signatures()
+    cells = np.frombuffer(b"".join(signatures.values()), np.uint8).reshape(-1, SIGNATURE_BYTES)
+    return {
+        photo_hash
+        for photo_hash in itertools.compress(signatures, cells.max(axis=1) <= _MAX_BLACK_LEVEL)
+        if _decode_cached_thumbnail(cache.read_thumbnail(photo_hash)).max() <= _MAX_BLACK_LEVEL
+    }
+
+
+def _interleave_classes(files: Sequence[PhotoFile]) -> list[PhotoFile]:
+    counters = defaultdict[int, Iterator[int]](itertools.count)
+    return sorted(files, key=lambda file: next(counters[file.label]))
+
+
 def _convert_thumbnail(thumbnail: bytes) -> bytes:
     """Return the signature of a cached thumbnail."""
+    return compute_signature(_decode_cached_thumbnail(thumbnail))
+
+
+def _decode_cached_thumbnail(thumbnail: bytes) -> Pixels:
     try:
-        return compute_signature(decode_thumbnail(thumbnail))
+        return decode_thumbnail(thumbnail)
     except (*DECODER_ERRORS, Image.DecompressionBombError) as error:
         raise DamagedCacheError(f"a thumbnail cannot be decoded: {error}") from error
 
@@ -255,10 +282,13 @@ def _create_index(
     # Files that share either hash are copies. The first one's two hashes are the key of all.
     keys: dict[bytes, _PhotoKey] = {}
     copies: dict[_PhotoKey, list[PhotoFile]] = {}
+    black_hashes = find_black_photos(cache) if is_contributed else set()
     for file in scan.files:
         _, result, content_hash = records.get(file.path) or FileRecord("", SkipReason.CACHE_FULL)
         if isinstance(result, SkipReason):
             skipped_paths.append(SkippedPath(file.path, result))
+        elif result in black_hashes:
+            skipped_paths.append(SkippedPath(file.path, SkipReason.BLACK))
         elif content_hash is None:
             skipped_paths.append(SkippedPath(file.path, SkipReason.UNREADABLE))
         else:
