@@ -16,3 +16,13 @@ For a record that is already committed, all processes use the recipe's calibrati
 paid nothing for turns that a corrected release pays in full.
 
 **Tests.** The last three of `validation/test_rate_stability.py`. `ledger/test_failing_audit.py` shows the open part.
+
+## `set-recipe` to or from Muon stopped all audits
+
+**Found by** a model-run reading of the design.
+
+**Cause.** Filtered and plain scores each had a history, so every validator replayed the whole chain at the same time.
+
+**Fix.** One history stores [both powers of the metric](F1710-product-with-the-metric.md), and nothing is replayed.
+
+**Test.** `test_change_to_a_filtered_score_needs_no_replay` in `tests/validator/test_audits.py`.

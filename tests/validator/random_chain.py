@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import torch
+from msgspec.structs import replace
 
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.protocol import commands
@@ -55,11 +56,17 @@ class RandomChain:
         self._weights = {self.state.head.weights_hash: self.runner.create_initial_weights(0)}
         self.metric = create_euclidean_metric(self.runner.manifest)
         self.path, self.read_versions = directory / "sketches.sqlite", []
+        self.inverted_versions = {}  # By the version that is served as their inverse.
         self.lost_versions, self.archived_count = (), 1
         self.recent, self.failed_versions = SimpleNamespace(size_bytes=1), []
 
     async def get_versions(self, start, count):
-        return self.state.versions[start : start + count]
+        return [
+            replace(item, turn_id=None, inverted_version=self.inverted_versions[item.version])
+            if item.version in self.inverted_versions
+            else item
+            for item in self.state.versions[start : start + count]
+        ]
 
     async def get_turn(self, turn_id):
         return self.state.turns[turn_id]

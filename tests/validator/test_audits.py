@@ -4,7 +4,6 @@ import sqlite3
 from contextlib import closing
 
 import pytest
-from msgspec.structs import replace
 
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.ledger import lineage
@@ -69,15 +68,7 @@ async def test_inverted_delta_is_not_paid_again_inside_noise(chain):
     (delta,) = chain.append_versions(1)
     chain.append_delta(-delta)
     chain.append_versions(20)
-    get_versions = chain.get_versions
-
-    async def get_versions_with_an_inverse(start, count):
-        return [
-            replace(item, turn_id=None, inverted_version=1) if item.version == 2 else item
-            for item in await get_versions(start, count)
-        ]
-
-    chain.get_versions = get_versions_with_an_inverse
+    chain.inverted_versions[2] = 1
     auditor = await chain.start_auditor()
     score = await chain.score_delta(auditor, delta + chain.draw_delta(0))
     assert score < await chain.score_delta(auditor, chain.draw_delta()) / 10

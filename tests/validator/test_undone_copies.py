@@ -5,7 +5,6 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 import torch
-from msgspec.structs import replace
 
 from mirelay.tasks.metric.factor import create_diagonal_factor
 from mirelay.tasks.metric.metric import Metric, TensorMetric
@@ -38,15 +37,7 @@ async def test_inverted_delta_is_refused_after_many_versions(chain):
     (delta,) = chain.append_versions(1)
     chain.append_delta(-delta)
     chain.append_versions(40)
-    get_versions = chain.get_versions
-
-    async def get_versions_with_an_inverse(start, count):
-        return [
-            replace(item, turn_id=None, inverted_version=1) if item.version == 2 else item
-            for item in await get_versions(start, count)
-        ]
-
-    chain.get_versions = get_versions_with_an_inverse
+    chain.inverted_versions[2] = 1
     assert await is_refused(chain, delta + chain.draw_delta())
     assert not await is_refused(chain, delta, is_author=True)
 
