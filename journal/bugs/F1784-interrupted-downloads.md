@@ -11,3 +11,6 @@ beside two idle ones.
 have worsened that bug.
 
 **Test.** `test_download_keeps_its_snapshot_until_it_ends` in `tests/replica/serving/test_quota_routes.py`.
+
+**Slow replica.** Every download may now leave its replica. Without a priority token it does so only below a quarter of the response's `Mirelay-Paced-Rate`, because switching at the paced rate
+would spread a crowd's handshakes over all replicas for no gain. A slow downlink costs one try of each replica. The test is `tests/client/test_paced_downloads.py`.

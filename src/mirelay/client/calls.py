@@ -39,8 +39,8 @@ class ApiCall(Generic[T]):
     is_immutable: bool = False
     is_local: bool = False  # The response describes one replica, so no index applies.
     is_download: bool = False  # Any prefix of its body is a usable response.
-    # Ends a download early. It receives the replica id, and the size and duration of the prefix.
-    should_truncate: Callable[[int, int, float], bool] | None = None
+    # Ends a download early. It gets the replica id, the prefix's size and duration, and headers.
+    should_truncate: Callable[[int, int, float, Mapping[str, str]], bool] | None = None
     preferred_replica_id: int | None = None
     extra_retry_codes: frozenset[ErrorCode] = frozenset()
     max_response_bytes: int = MAX_RESPONSE_BYTES

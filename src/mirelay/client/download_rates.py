@@ -1,4 +1,4 @@
-"""Moves the downloads of a called device away from a slow replica.
+"""Moves downloads away from a slow replica.
 
 A slow replica and a slow downlink look alike, so only a comparison of replicas tells them apart.
 """

@@ -5,7 +5,7 @@ import dataclasses
 import math
 import re
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import Self
 
 import msgspec
@@ -60,6 +60,7 @@ from mirelay.protocol.signing import Purpose, SignedMessage, SigningKey
 from mirelay.protocol.steering import Steering
 from mirelay.protocol.types import MAX_TEXT_LENGTH, BlobReference, T, encode_canonical_json
 
+_MIN_PACED_SHARE = 0.25  # A download below this share of its paced rate is limited by a link.
 _CONTENT_RANGE_PATTERN = re.compile(r"bytes (\d+)-(\d+)/(\d+)")
 _JOB_DECODER: LenientDecoder[Job | None] = LenientDecoder(Job | None)
 # No reply has it. Unlike None, it lets the leader detect a poll that an outage has delayed.
@@ -240,6 +241,15 @@ class NetworkClient(BaseClient):
         """
         rates = self._download_rates
 
+        def should_truncate(
+            replica_id: int, size_bytes: int, duration_s: float, headers: Mapping[str, str]
+        ) -> bool:
+            if self.retry_policy.priority_token is None:  # Every other replica would pace it too.
+                paced_bytes = int(headers.get(PACED_RATE_HEADER) or 0) * duration_s
+                if size_bytes >= _MIN_PACED_SHARE * paced_bytes:
+                    return False
+            return rates.should_switch_replica(replica_id, size_bytes, duration_s)
+
         def decode(response: Response) -> ByteRange:
             content_range = response.headers.get("Content-Range", "")
             match = _CONTENT_RANGE_PATTERN.fullmatch(content_range)
@@ -260,7 +270,7 @@ class NetworkClient(BaseClient):
             headers={"Range": f"bytes={offset}-{offset + byte_count - 1}"},
             is_immutable=True,
             is_download=True,
-            should_truncate=rates.should_switch_replica if can_switch_replica else None,
+            should_truncate=should_truncate if can_switch_replica else None,
             preferred_replica_id=preferred_replica_id,
             # A replica that is repairing its disk lacks blobs that the others have.
             extra_retry_codes=frozenset({ErrorCode.NOT_FOUND}),

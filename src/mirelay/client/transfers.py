@@ -180,8 +180,7 @@ async def _append_chunks(
 ) -> int | None:
     """Extend `path` to `size_bytes`, and return the replica that sent the last chunk.
 
-    A retry stays with one replica while that responds, so a hash mismatch has one suspect. So does
-    a download without a priority token, which every replica paces.
+    A retry stays with one replica while that responds, so a hash mismatch has one suspect.
     """
     downlink = client.link.downlink
     with attribute_full_disk(path), await asyncio.to_thread(path.open, "ab") as file:
@@ -189,13 +188,12 @@ async def _append_chunks(
             byte_count = min(_get_download_chunk_bytes(downlink), size_bytes - offset)
             byte_count = downlink.limit_chunk_bytes(byte_count)
             start_time = await downlink.wait_for_allowance()
-            can_switch = not is_retry and client.retry_policy.priority_token is not None
             chunk = await client.get_byte_range(
-                url_path, offset, byte_count, replica_id, can_switch_replica=can_switch
+                url_path, offset, byte_count, replica_id, can_switch_replica=not is_retry
             )
             downlink.charge_allowance(len(chunk.data), start_time)
             downlink.record_transfer(len(chunk.data), time.monotonic() - start_time)
-            is_switch = can_switch and len(chunk.data) < byte_count
+            is_switch = not is_retry and len(chunk.data) < byte_count
             replica_id = client.select_fastest_replica() if is_switch else chunk.replica_id
             await asyncio.to_thread(file.write, chunk.data)
             # Python 3.14 buffers 128 KiB, which on a slow link a crash would lose.

@@ -198,7 +198,7 @@ class Transport:
                 if response.ok and not response.content.at_eof():
                     on_progress(len(body))
                     if call.should_truncate and call.should_truncate(
-                        attempt.replica_id, len(body), now - header_time
+                        attempt.replica_id, len(body), now - header_time, response.headers
                     ):
                         response.close()
                         break
