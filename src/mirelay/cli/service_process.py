@@ -5,7 +5,6 @@ It exits after each turn, which returns torch's memory. The service manager star
 
 import asyncio
 import contextlib
-import datetime
 import logging
 import math
 import os
@@ -25,6 +24,7 @@ from mirelay.contributor.battery import CHECK_INTERVAL_S, is_on_battery
 from mirelay.contributor.data_stamps import read_data_stamps
 from mirelay.contributor.host import Contributor
 from mirelay.contributor.selections import load_selection
+from mirelay.contributor.service.local_time import read_local_time
 from mirelay.contributor.service.notifications import Announcer
 from mirelay.contributor.service.settings import ServiceSettings
 from mirelay.contributor.state import StateDirectory
@@ -128,7 +128,7 @@ class ServiceProcess:
         await asyncio.Event().wait()
 
     def _may_start_turn(self) -> bool:
-        is_in_hours = self._settings.hours.includes_time(datetime.datetime.now().time())
+        is_in_hours = self._settings.hours.includes_time(read_local_time())
         return is_in_hours and (self._settings.allows_battery or not is_on_battery())
 
     async def _wait_for_remedy(self, problem: str) -> None:

@@ -8,13 +8,18 @@ from typing import Any
 from mirelay.protocol.network import FrozenBlob, HubFile
 
 
-def list_cached_paths(blob: FrozenBlob) -> list[Path]:
-    """Return the unverified files with the name and size of `blob`, of any revision."""
+def list_cached_paths(blob: FrozenBlob, revision: str = "*") -> list[Path]:
+    """Return the unverified files with the name and size of `blob`."""
     if blob.hub_file is not None:
         with contextlib.suppress(OSError):  # A service can lack access to its home directory.
-            paths = _glob_cache(blob.hub_file.repository, f"*/{blob.hub_file.name}")
+            paths = _glob_cache(blob.hub_file.repository, f"{revision}/{blob.hub_file.name}")
             return [path for path in paths if path.stat().st_size == blob.blob.size_bytes]
     return []
+
+
+def is_revision_cached(blob: FrozenBlob) -> bool:
+    """Another revision's file has the same size, but usually not the same content."""
+    return blob.hub_file is not None and bool(list_cached_paths(blob, blob.hub_file.revision))
 
 
 def list_cached_weights(repository: str, revision: str) -> dict[HubFile, Path]:

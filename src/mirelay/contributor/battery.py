@@ -1,6 +1,7 @@
 """Keeps a contributor out of the draw while the machine runs on its battery."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable
 from pathlib import Path
 from typing import NoReturn
@@ -14,6 +15,12 @@ _POWER_SUPPLY_DIRECTORY = Path("/sys/class/power_supply")
 def is_on_battery() -> bool:
     """A machine without a battery, or whose power source is unknown, counts as plugged in."""
     try:
+        # psutil reads only one supply of Linux, which it selects by name.
+        supplies = [item for item in _list_supplies() if item["scope"] != "Device"]
+        if statuses := {item["status"] for item in supplies if item["type"] == "Battery"} - {""}:
+            sources = (item for item in supplies if item["type"] != "Battery")
+            is_plugged = any(item["online"] not in ("", "0") for item in sources)
+            return "Discharging" in statuses and not is_plugged
         battery = psutil.sensors_battery()
         is_discharging = battery is not None and battery.power_plugged is False
         return is_discharging and not _has_only_peripheral_batteries()
@@ -23,14 +30,19 @@ def is_on_battery() -> bool:
 
 def _has_only_peripheral_batteries() -> bool:
     """On a Linux desktop, psutil reports the battery of a wireless mouse or keyboard."""
-    scope_paths = [
-        path.with_name("scope")
-        for path in _POWER_SUPPLY_DIRECTORY.glob("*/type")
-        if path.read_text().strip() == "Battery"
+    return {item["scope"] for item in _list_supplies() if item["type"] == "Battery"} == {"Device"}
+
+
+def _list_supplies() -> list[dict[str, str]]:
+    def read_attribute(path: Path) -> str:
+        with contextlib.suppress(OSError):
+            return path.read_text().strip()
+        return ""
+
+    return [
+        {name: read_attribute(directory / name) for name in ("type", "scope", "status", "online")}
+        for directory in _POWER_SUPPLY_DIRECTORY.glob("*")
     ]
-    return bool(scope_paths) and all(
-        path.exists() and path.read_text().strip() == "Device" for path in scope_paths
-    )
 
 
 async def watch_battery(set_availability: Callable[[bool], None]) -> NoReturn:

@@ -3,7 +3,7 @@
 import math
 from dataclasses import dataclass
 
-from mirelay.client.hub import list_cached_paths
+from mirelay.client.hub import is_revision_cached
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import MAX_DISK_SNAPSHOT_COUNT, MIN_DISK_SNAPSHOT_COUNT
 from mirelay.client.transfers import fetch_manifest
@@ -42,7 +42,7 @@ class Requirements:
             + _LIBRARY_MEMORY_BYTES
         )
         self._other_disk_bytes = parameters.max_upload_bytes + sum(
-            item.blob.size_bytes for item in frozen_blobs if not list_cached_paths(item)
+            item.blob.size_bytes for item in frozen_blobs if not is_revision_cached(item)
         )
         download_bytes = max(self.snapshot_bytes, parameters.max_upload_bytes)
         self.min_disk_bytes = self._other_disk_bytes + max(

@@ -1,6 +1,7 @@
 """Prevents automatic suspension while the network waits for this device."""
 
 import asyncio
+import contextlib
 import threading
 from collections.abc import Callable
 
@@ -17,7 +18,8 @@ async def inhibit_sleep(is_required: Callable[[], bool]) -> None:
     def follow_requirement() -> None:
         while not stop_event.wait(CHECK_INTERVAL_S):
             if is_required():
-                with keep.running(on_fail="pass"):
+                # `on_fail` covers only the activation. The release raises after a logout.
+                with contextlib.suppress(RuntimeError), keep.running(on_fail="pass"):
                     while is_required() and not stop_event.wait(CHECK_INTERVAL_S):
                         pass
 
