@@ -23,9 +23,11 @@ class _ModelConfig(msgspec.Struct):
 
 
 def complete_specification(
-    specification: NetworkSpecification, source: ModelSource
+    specification: NetworkSpecification, source: ModelSource | None
 ) -> NetworkSpecification:
-    task, options = specification.task or _detect_task(source), specification.task_options
+    task, options = specification.task, specification.task_options
+    if source is not None:
+        task = task or _detect_task(source)
     if (
         task == _CLASS_TASK
         and "class_names" not in options

@@ -69,7 +69,7 @@ def import_pretrained_model(
     elif (directory := specification.checkpoint) and directory.is_dir():
         source = ModelSource(directory, directory.name)
     else:
-        return specification
+        return complete_specification(specification, None)
     specification = complete_specification(specification, source)
     if specification.task not in MODEL_IMPORTERS:
         return replace(specification, pretrained_model=None, checkpoint=source.directory)

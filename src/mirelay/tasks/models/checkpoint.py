@@ -4,6 +4,7 @@ import logging
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
+import msgspec
 import torch
 from safetensors import SafetensorError, safe_open
 from torch import Tensor
@@ -31,6 +32,7 @@ MATCHED_CLASSES_KEY = "mirelay_matched_classes"
 """In a checkpoint's metadata: its output layer is new, or was matched to `class_names` by name."""
 
 _MAX_LISTED_PROBLEM_COUNT = 5
+_INDEX_NAME = "model.safetensors.index.json"
 
 _logger = logging.getLogger(__name__)
 
@@ -43,6 +45,8 @@ def load_checkpoint(
     If the head of a `ReplaceableHeadTask` does not match, it is initialized from `seed`. With
     `load_dataset`, the result is also checked on examples.
     """
+    if (path / _INDEX_NAME).is_file() and find_model_directory(path) is None:
+        path /= _INDEX_NAME
     tensors, metadata = ({}, {}) if path.is_dir() else _read_file(path)
     if library_checkpoint := _load_library_checkpoint(runner, path, tensors, seed):
         tensors = library_checkpoint.convert_tensors()
@@ -57,7 +61,28 @@ def load_checkpoint(
     return weights
 
 
+class _ShardIndex(msgspec.Struct):
+    weight_map: dict[str, str]
+
+
+def _read_shards(path: Path) -> dict[str, Tensor]:
+    try:
+        file_names = msgspec.json.decode(path.read_bytes(), type=_ShardIndex).weight_map
+    except (OSError, msgspec.DecodeError) as error:
+        raise TaskError(f"cannot read checkpoint {path} as an index of shards: {error}") from error
+    return {
+        name: tensor
+        for file_name in set(file_names.values())
+        for name, tensor in _read_safetensors(path.parent / file_name)[0].items()
+        if file_names.get(name) == file_name
+    }
+
+
 def _read_file(path: Path) -> tuple[dict[str, Tensor], dict[str, str]]:
+    return (_read_shards(path), {}) if path.suffix == ".json" else _read_safetensors(path)
+
+
+def _read_safetensors(path: Path) -> tuple[dict[str, Tensor], dict[str, str]]:
     try:
         with safe_open(path, "pt") as file:
             tensors, metadata = file.get_tensors(), file.metadata() or {}
@@ -82,7 +107,7 @@ def _load_library_checkpoint(
     if path.is_dir() and (module is None or directory is None):
         raise TaskError(
             f"checkpoint {path} is a directory, which requires a config.json in it, and a task "
-            "with a transformers model; otherwise, name a safetensors file"
+            "with a transformers model; otherwise, name a safetensors file or its index"
         )
     has_wrapper_names = name and any(
         spec.name.startswith(f"{name}.") and spec.name in tensors for spec in specs

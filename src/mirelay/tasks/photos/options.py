@@ -47,7 +47,7 @@ class PhotoOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_o
 
     preset: str = _DEFAULT_PRESET
     depth: Annotated[int, Meta(ge=1, le=64)] | None = None
-    image_size: Annotated[int, Meta(ge=8, le=512)] | None = None
+    image_size: Annotated[int, Meta(ge=8, le=1024)] | None = None
     patch_size: Annotated[int, Meta(ge=2, le=64)] | None = None
     learning_rate: Annotated[float, Meta(gt=0, le=1)] | None = None
     batch_size: Annotated[int, Meta(ge=1, le=4096)] | None = None

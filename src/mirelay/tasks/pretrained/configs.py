@@ -20,11 +20,14 @@ def select_architecture(config: Mapping[str, Any], image_size: int | None = None
     if issubclass(config_type, transformers.TimmWrapperConfig):  # Its arguments can name a file.
         raise TaskError("model_type='timm_wrapper' is unsupported; name the timm model itself")
     common_keys = transformers.PreTrainedConfig.__dataclass_fields__
+    own_keys = config_type.__dataclass_fields__.keys() - common_keys.keys()
+    # A field with an alias is serialized under that, as `num_experts` is as `num_local_experts`.
+    own_keys |= {alias for key, alias in config_type.attribute_map.items() if key in own_keys}
     fields = {"model_type": config["model_type"]}
     for key, value in config.items():
         if key in config_type.sub_configs:
             fields[key] = value and select_architecture(value, image_size)
-        elif key in config_type.__dataclass_fields__ and key not in common_keys:
+        elif key in own_keys:
             is_resized = image_size and key == "image_size" and isinstance(value, int)
             fields[key] = image_size if is_resized else value
     return fields

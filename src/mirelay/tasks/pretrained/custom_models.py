@@ -35,7 +35,8 @@ def find_library_module(model: nn.Module) -> tuple[str, Any] | None:
 
 def find_model_directory(path: Path) -> Path | None:
     """Return the directory of `save_pretrained` that is `path`, or whose weights it is."""
-    directory = path.parent if path.name == "model.safetensors" else path
+    is_weights_file = path.name in ("model.safetensors", "model.safetensors.index.json")
+    directory = path.parent if is_weights_file else path
     return directory if (directory / "config.json").is_file() else None
 
 
