@@ -14,6 +14,8 @@ from mirelay.protocol.events import Event
 from mirelay.protocol.records import Challenge, Outcome
 from mirelay.simulation.history import AccountCreated, EventsObserved, History
 
+VISITOR = "visitor"  # The behavior of an account that the harness did not create.
+
 LedgerFeed = AsyncGenerator[tuple[list[LedgerEntry], float], None]
 
 
@@ -79,7 +81,7 @@ class RunProgress:
                 self._close_challenge(event)
             case events.TurnAssigned():
                 self._consume_ticket(event.account_id)
-                behavior = self.behaviors[event.account_id]
+                behavior = self.behaviors.get(event.account_id, VISITOR)
                 self.turns[event.turn_id] = TurnProgress(event, behavior, now_s)
                 self.open_ids.add(event.turn_id)
                 self.pending_ids.add(event.turn_id)
@@ -111,7 +113,7 @@ class RunProgress:
         self._ticket_ids.discard(account_id)
 
     def _open_challenge(self, challenge: Challenge) -> None:
-        behavior = self.behaviors[challenge.account_id]
+        behavior = self.behaviors.get(challenge.account_id, VISITOR)
         self.challenges[challenge.challenge_id] = ChallengeProgress(challenge, behavior)
         open_count = sum(item.outcome == "open" for item in self.challenges.values())
         self.max_challenge_backlog = max(self.max_challenge_backlog, open_count)

@@ -61,7 +61,7 @@ from mirelay.simulation.performance.throughput import (
     list_version_times,
     summarize_throughput,
 )
-from mirelay.simulation.progress import RunProgress, replay_progress
+from mirelay.simulation.progress import VISITOR, RunProgress, replay_progress
 from mirelay.simulation.scenario import (
     CHALLENGER_BEHAVIORS,
     HONEST,
@@ -203,7 +203,9 @@ def create_report(
     behaviors = _summarize_behaviors(progress)
     honest = behaviors[HONEST]
     cheaters = [
-        summary for name, summary in behaviors.items() if name not in (HONEST, VANISH, WATCHER)
+        summary
+        for name, summary in behaviors.items()
+        if name not in (HONEST, VANISH, WATCHER, VISITOR)
     ]
     return Report(
         elapsed_s=elapsed_s,
@@ -302,7 +304,7 @@ def _summarize_behaviors(progress: RunProgress) -> dict[str, BehaviorSummary]:
             challenge_outcomes=dict(Counter(item.outcome for item in challenges)),
             net_credits=sum(item.reward - item.forfeited for item in settlements)
             + sum(item.net_credits for item in challenges),
-            has_real_training=behavior in TRAINING_BEHAVIORS
+            has_real_training=behavior in (*TRAINING_BEHAVIORS, VISITOR)
             or (behavior not in PROTOCOL_BEHAVIORS and load_strategy(behavior).has_real_training),
         )
     return summaries

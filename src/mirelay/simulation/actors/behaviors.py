@@ -8,6 +8,7 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.host import Contributor
 from mirelay.contributor.state import Device
 from mirelay.contributor.work import InsufficientDataError, WorkOptions
+from mirelay.protocol.types import MAX_INTEGER
 from mirelay.simulation import scenario
 from mirelay.simulation.actors.config import AccountPlan, ActorConfig
 from mirelay.simulation.actors.contributor import ActorContributor
@@ -53,7 +54,7 @@ async def run_behavior(
             await contributor.fill_prefix_cache()
         await _wait_for_tickets(client, plan.queue_position)
         try:
-            await contributor.run(plan.turn_count)
+            await contributor.run(plan.turn_count, MAX_INTEGER)  # It agrees to any deposit.
         except InsufficientDataError:
             if plan.behavior == scenario.HONEST:  # The others stop when their data is exhausted.
                 raise

@@ -11,6 +11,7 @@ from pathlib import Path
 from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.state import StateDirectory
 from mirelay.contributor.work import InsufficientDataError
+from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.simulation.actors.behaviors import run_behavior
 from mirelay.simulation.actors.config import AccountPlan, ActorConfig
 from mirelay.simulation.actors.pooled_contributor import SlowDeviceError
@@ -61,7 +62,15 @@ async def _run_account(plan: AccountPlan, config: ActorConfig, history: HistoryW
         async with directory.create_client(timeout_s=math.inf, observer=recorder) as client:
             key = directory.load_key()
             await client.submit_request(key, plan.voucher.create_request(key.public_key))
-            await run_behavior(client, device, plan, config, history)
+            try:
+                await run_behavior(client, device, plan, config, history)
+            except RequestError as error:
+                # Its voucher covers the initial deposit, which a visitor of the run can raise.
+                deposit = (await client.get_parameters()).deposit
+                is_raised = deposit > (await client.get_genesis()).parameters.deposit
+                if not (is_raised and error.code is ErrorCode.INSUFFICIENT_FUNDS):
+                    raise
+                logging.getLogger(__name__).warning("The account leaves: %s", error)
     gc.collect()  # The accounts of one process must not keep the weights of finished ones.
     if plan.colluder is not None:
         await _run_account(plan.colluder, config, history)
