@@ -47,9 +47,8 @@ Blocks lose time on the smaller matrix. They were chosen because they bound the 
 
 ## Writes to a frozen parameter
 
-The full comparison after each snapshot is gone. A 16-bit parameter refuses every write. For the others, a session compares torch's version counter and a
-sample, which is the whole of a tensor up to 16,384 values. That misses a write through `data` to only part of a large tensor. `network init` hashes
-all values again after its training, and refuses such a task. The mapping is copy-on-write, so a write never reaches the file.
+A 16-bit parameter refuses every write. For the others, a session compares torch's version counter and a hash. A sample of 256 values was faster, but missed
+a write through `data` to part of a large tensor (F1847). `network init` hashes all values again after its training. The mapping is copy-on-write, so a write never reaches the file.
 
 ## Creating models
 

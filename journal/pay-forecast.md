@@ -3,7 +3,7 @@
 **Problem.** `status` and `check` showed only the mean reward, although pay grows with a turn's examples. The ledger had no record of a turn's size.
 
 **Decision.** A submission reports its number of examples, to one significant digit. No rule reads it, so a false count earns nothing, but it can distort
-forecasts. A forecast takes the 19 of the last 64 judged turns that are nearest in size, and scales each reward by the square root of the ratio of sizes.
+forecasts, unless it is among the smallest or largest tenth, which they ignore (F1847). A forecast takes the 19 of the last 64 judged turns that are nearest in size, and scales each reward by the square root of the ratio of sizes.
 These constants were not tuned. A fixed curve of pay against size was rejected unmeasured, because pay is relative to the network's other turns.
 
 ## Spreading

@@ -1,5 +1,6 @@
 """`mirelay status` says what to expect."""
 
+import pytest
 from msgspec.structs import replace
 
 from mirelay.cli.contributor_text import format_status
@@ -39,6 +40,27 @@ def test_forecast_follows_turns_of_a_similar_size():
     assert forecast_pay(rewards, CollectionSize(3000, 3000), 100).high_reward == 100
     assert forecast_pay(rewards, CollectionSize(0), 100) is None
     assert forecast_pay(rewards[:4], CollectionSize(121), 100) is None
+
+
+@pytest.mark.parametrize("false_count", [1, 10**6])
+@pytest.mark.parametrize(
+    "false_turn_count",
+    [
+        2,
+        pytest.param(
+            8,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="F1847: over a tenth of the sizes are false",
+            ),
+        ),
+    ],
+)
+def test_false_example_counts_do_not_change_the_forecast(false_count, false_turn_count):
+    rewards, size = [TurnReward(400, 20)] * 18, CollectionSize(3000)
+    false_rewards = [TurnReward(false_count, 20)] * false_turn_count
+    assert forecast_pay(false_rewards + rewards, size, 100) == forecast_pay(rewards, size, 100)
 
 
 async def test_large_collection_is_spread_over_turns_that_predict_the_next_reward(tmp_path):

@@ -1,5 +1,6 @@
 """Frozen blobs survive lost and corrupt copies, and reach clients from every source."""
 
+import os
 import shutil
 from contextlib import AsyncExitStack
 from dataclasses import replace
@@ -120,6 +121,28 @@ async def test_replicas_repair_corrupt_and_lost_blobs_and_an_empty_disk(start_ne
     await network.pay_turn(await network.add_contributor())
     for replica_id in range(3):
         await network.check_weights(replica_id)
+
+
+@pytest.mark.parametrize("keeps_stamp", [False, True])
+async def test_running_client_repairs_its_mapped_weights(
+    start_network, tmp_path, monkeypatch, keeps_stamp
+):
+    network, expected = await start_network(), create_frozen_weights().frozen
+    synchronizer = WeightsSynchronizer(network.client, tmp_path / "weights")
+    weights = await synchronizer.get_weights(0)
+    for path in (tmp_path / "weights").glob("*.frozen"):
+        status = path.stat()
+        with path.open("r+b") as file:
+            file.write(b"\x01" * status.st_size)
+        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns + (0 if keeps_stamp else 10**9)))
+    with pytest.raises(AssertionError):
+        assert_equal_tensors(weights.frozen, expected)
+    if keeps_stamp:
+        monkeypatch.setattr(
+            "mirelay.client.frozen_blobs._VERIFICATION_INTERVAL_S", -1, raising=False
+        )
+    await synchronizer.get_weights(0)
+    assert_equal_tensors(weights.frozen, expected)
 
 
 async def test_backup_verifies_and_restores_the_blobs(start_network, tmp_path):

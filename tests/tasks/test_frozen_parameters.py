@@ -132,7 +132,9 @@ def test_write_to_a_large_frozen_parameter_is_refused(tmp_path, write_parameter,
 
 def test_write_outside_the_sample_is_refused_before_genesis(tmp_path):
     runner = ModelRunner(TiedTask(write_parameter=lambda weight: weight.data[200].zero_()))
-    train_delta(runner, weights := runner.create_initial_weights(0))
+    weights = runner.create_initial_weights(0)
+    with pytest.raises(TaskError, match="register it as a buffer"):
+        train_delta(runner, weights)
     with pytest.raises(TaskError, match="register it as a buffer"):
         write_genesis_weights(None, weights, tmp_path / "weights")
 

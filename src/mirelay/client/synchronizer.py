@@ -11,7 +11,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from mirelay.client.errors import InvalidResponseError, NetworkUnavailableError
-from mirelay.client.frozen_blobs import fetch_frozen_tensors
+from mirelay.client.frozen_blobs import fetch_frozen_tensors, repair_frozen_blobs
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.transfers import (
     PARTIAL_SUFFIX,
@@ -101,6 +101,8 @@ class WeightsSynchronizer:
                 self._planned_total_bytes = 0
             self.add_weights(weights_hash, weights)
             self._last_version = lineage[0].version
+            if weights.frozen:
+                await repair_frozen_blobs(self._client, self._directory)
             return weights
 
     async def get_snapshot(self, record: Version) -> Weights:

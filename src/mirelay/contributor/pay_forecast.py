@@ -53,12 +53,19 @@ def save_collection_size(
             directory.write_file(_FILE_NAME, size)
 
 
+def _remove_extreme_sizes(rewards: Sequence[TurnReward]) -> list[TurnReward]:
+    """Nobody verifies `example_count`, so the smallest and the largest tenth do not count."""
+    counts, margin = sorted(item.example_count for item in rewards), len(rewards) // 10
+    return [item for item in rewards if counts[margin] <= item.example_count <= counts[-1 - margin]]
+
+
 def forecast_pay(
     recent_rewards: Sequence[TurnReward], size: CollectionSize, max_reward: int
 ) -> PayForecast | None:
     """`recent_rewards` has the newest first. Return None without enough turns or examples."""
     if len(recent_rewards) < _MIN_NEIGHBOR_COUNT or not size.unused_example_count:
         return None
+    recent_rewards = _remove_extreme_sizes(recent_rewards)
     limit = size.max_examples_per_turn or max(item.example_count for item in recent_rewards)
     count = min(size.unused_example_count, limit)
     neighbors = sorted(recent_rewards, key=lambda item: abs(math.log(count / item.example_count)))

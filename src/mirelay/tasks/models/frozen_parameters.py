@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 import torch
+from blake3 import blake3
 from torch import Tensor, nn
 from torch.utils.dlpack import from_dlpack
 
@@ -16,7 +17,6 @@ from mirelay.weights.model_weights import Array, Weights
 _BINDING_ATTRIBUTE = "_frozen_binding"
 _WRITABLE_ATTRIBUTE = "_has_writable_frozen_parameters"
 _MAX_COPIED_SIZE = 1 << 14  # Converting a smaller tensor at each use would cost more than it saves.
-_SAMPLE_SIZE = 256
 
 
 class _Binding(NamedTuple):
@@ -93,9 +93,8 @@ def _assign_parameter(model: nn.Module, spec: TensorSpec, tensor: Tensor) -> Non
 
 
 def _compute_fingerprint(model: nn.Module, name: str) -> tuple[int, bytes]:
-    """The version counts writes, except those through `data` or NumPy, which change the sample."""
-    parameter = model.get_parameter(name)
-    values = (parameter.stored if isinstance(parameter, WidenedTensor) else parameter).flatten()
-    if len(values) > _MAX_COPIED_SIZE:
-        values = values[:_SAMPLE_SIZE]
-    return parameter._version, convert_tensor(values.cpu()).tobytes()
+    """The version misses writes through `data` or NumPy. A `WidenedTensor` refuses all writes."""
+    if isinstance(parameter := model.get_parameter(name), WidenedTensor):
+        return parameter._version, b""
+    values = convert_tensor(parameter.flatten().cpu())
+    return parameter._version, blake3(values.view(np.uint8).data).digest()
