@@ -27,7 +27,10 @@ class SaturatedValidator:
     def run_audits(self):
         """Return the number of audits, up to 20, before a job of another kind, and that job."""
         for count in range(20):
-            if (job := self.take_job()).kind is not JobKind.AUDIT:
+            if (job := self.take_job()).kind is JobKind.EVALUATION:
+                self.driver.report_evaluation(job.turn.version)
+                job = self.take_job()
+            if job.kind is not JobKind.AUDIT:
                 return count, job.job_id
             self.driver.report_audit(job.turn.turn_id)
             self.driver.complete_turn(self.key)

@@ -61,6 +61,18 @@ def compute_wait(
     return estimate_wait(ledger, scheduler, stall, 10), stall and stall.code
 
 
+def test_deferred_account_is_told_how_many_turns_go_first():
+    harness = Harness()
+    harness.poll_presence(harness.accounts[1], has_head=False)
+    harness.scheduler.presence.record_failures(deferred_id := harness.accounts[0], 2)
+    reply = harness.scheduler.create_presence_reply(deferred_id)
+    scheduler = SchedulerStatus((ValidatorStatus(0, True, None, None),), 1, 1, 0, 0)
+    ledger = create_ledger_overview(harness.state)
+    wait = estimate_wait(ledger, scheduler, None, reply.position, reply.deferral)
+    assert wait.high_s is None
+    assert wait.unknown_reason.endswith("all other tickets go first for 3 more turns")
+
+
 def test_wait_follows_the_observed_rate():
     wait, _ = compute_wait()
     expected_counts = count_turns_ahead(10, 40, CALL_COUNT)

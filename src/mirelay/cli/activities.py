@@ -136,7 +136,9 @@ class ContributorActivity:
         text = f"Position {(reply.position or 0) + 1:,}."
         if (overview := self._overview) is None:
             return text
-        wait = estimate_wait(overview.ledger, overview.scheduler, overview.stall, reply.position)
+        wait = estimate_wait(
+            overview.ledger, overview.scheduler, overview.stall, reply.position, reply.deferral
+        )
         return f"{text} Wait: {format_wait(wait)}."
 
 

@@ -108,9 +108,11 @@ async def _fetch_status(
     receipts = (await client.get_statement(account_id)).recent_receipts if account.turn_ids else ()
     open_turn_ids = {receipt.turn_id for receipt in receipts if not receipt.is_final}
     page = await client.get_account_page(account_id) if account.ticket or open_turn_ids else None
-    undone_turn_ids = (
-        [item.turn.turn_id for item in page.turns.turns if item.undone_by] if page else []
-    )
+    undone_turn_ids = [
+        item.turn.turn_id
+        for item in (page.turns.turns if page else ())
+        if item.undone_by and not item.remaining_percent
+    ]
     pay, size = (await client.get_network_page()).pay, load_collection_size(directory)
     return AccountStatus(
         network_name=genesis.name,

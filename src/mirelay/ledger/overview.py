@@ -8,6 +8,7 @@ from mirelay.ledger.refusal_rates import has_excess_refusals
 from mirelay.ledger.rules.pay_history import create_pay_outlook
 from mirelay.ledger.rules.review import compute_bond
 from mirelay.ledger.rules.steering import list_failed_turns
+from mirelay.ledger.rules.undoing import compute_remaining_percent
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.api import NetworkStatus
 from mirelay.protocol.overview import LedgerOverview
@@ -82,8 +83,7 @@ def create_ledger_overview(state: LedgerState) -> LedgerOverview:
     undone_turn_ids = {
         turn.turn_id
         for turn in (*turns[:_RECENT_TURN_COUNT], *status.open_turns)
-        if turn.version is not None
-        and (not state.is_in_lineage(turn.version) or state.list_inverses_of(turn.version))
+        if turn.version is not None and not compute_remaining_percent(state, turn.version)
     }
     accepted = sorted((turn.version, turn.turn_id) for turn in status.open_turns if turn.version)
     omitted_ids = {turn_id for _, turn_id in accepted[:-_ACCEPTED_TURN_COUNT]}

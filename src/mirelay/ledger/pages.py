@@ -7,7 +7,8 @@ from collections.abc import Sequence
 from msgspec import UNSET
 
 from mirelay.ledger.overview import list_newest_turns
-from mirelay.ledger.rules.sponsorship import count_remaining_deposits
+from mirelay.ledger.rules.sponsorship import compute_next_redemption_ms, count_remaining_deposits
+from mirelay.ledger.rules.undoing import compute_remaining_percent
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol import pages
 from mirelay.protocol.errors import ErrorCode, RequestError
@@ -37,6 +38,7 @@ def create_network_page(state: LedgerState, ca_pem: str) -> pages.NetworkPage:
         enrollment=state.enrollment,
         enrollment_revision=state.enrollment_revision if state.rules_version >= 5 else None,
         sponsored_deposit_count=count_remaining_deposits(state),
+        next_sponsorship_ms=compute_next_redemption_ms(state),
         is_private=state.recipe_history[-1].epsilon is not None,
         pay=_summarize_pay(state),
         revert_count=len(state.reverts),
@@ -68,11 +70,12 @@ def _summarize_pay(state: LedgerState) -> pages.PaySummary:
 
 
 def create_turn_page(state: LedgerState, turn_id: int) -> pages.TurnPage:
-    turn, undone_by = state.get_turn(turn_id), None
+    turn, undone_by, percent = state.get_turn(turn_id), None, 0
     if turn.version is not None:
         undone_by = _find_undoing_revert(state, state.versions[turn.version])
+        percent = compute_remaining_percent(state, turn.version)
     is_author_excluded = turn.account_id in state.exclusions
-    return pages.TurnPage(turn, create_turn_receipt(turn), undone_by, is_author_excluded)
+    return pages.TurnPage(turn, create_turn_receipt(turn), undone_by, is_author_excluded, percent)
 
 
 def create_turn_list(

@@ -258,7 +258,10 @@ class LedgerState(Struct, kw_only=True):
         return is_member and self.balances.get_amount(account_id) < self.parameters.deposit
 
     def is_deferred(self, account_id: str) -> bool:
-        return self.time_ms < self._deferral_ends_ms.get(account_id, 0)
+        return self.time_ms < self.get_deferral_end_ms(account_id)
+
+    def get_deferral_end_ms(self, account_id: str) -> int:
+        return self._deferral_ends_ms.get(account_id, 0)
 
     def list_recent_turns(self, account_id: str, max_count: int) -> list[Turn]:
         """Return the account's newest turns, oldest first."""

@@ -219,6 +219,13 @@ class QueueState(StrEnum):
     ASSIGNED = "assigned"  # `turn` is in training or awaits the gate.
 
 
+class QueueDeferral(Message, frozen=True):
+    """All other tickets go first, including later ones, until both remainders are 0."""
+
+    remaining_ms: int
+    remaining_turn_count: int
+
+
 class PresenceReply(Message, frozen=True):
     state: QueueState
     poll_interval_ms: int  # From the start of this poll to the start of the next.
@@ -233,6 +240,7 @@ class PresenceReply(Message, frozen=True):
     priority_token: str | None = None  # Exempts a called or assigned device from download pacing.
     terms_revision: int = 0  # Counts the changes of the parameters, the recipe and the metric.
     slot: SlotState = SlotState.NONE
+    deferral: QueueDeferral | None = None  # Only for a waiting device.
 
 
 class UploadDeclaration(Message, frozen=True):

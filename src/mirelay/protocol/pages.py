@@ -1,5 +1,6 @@
 """The bodies of `GET /v1/pages/...`: what one page of the dashboard adds to the overview."""
 
+from mirelay.protocol.api import QueueDeferral
 from mirelay.protocol.enrollment import Enrollment
 from mirelay.protocol.overview import WaitEstimate
 from mirelay.protocol.receipts import Statement, TurnReceipt
@@ -43,6 +44,7 @@ class NetworkPage(Message, frozen=True):
     link: str = ""
     enrollment: Enrollment = Enrollment()
     sponsored_deposit_count: int = 0  # That remain.
+    next_sponsorship_ms: int = 0  # The ledger time before which the hourly limit refuses one.
     enrollment_revision: int | None = None  # None before rules 5.
     is_private: bool = False  # Whether the recipe has `epsilon`.
 
@@ -52,6 +54,7 @@ class TurnPage(Message, frozen=True):
     receipt: TurnReceipt
     undone_by: Revert | None  # What inverted its version, or removed it from the lineage.
     is_author_excluded: bool
+    remaining_percent: int = 0  # Of its delta, in the head.
 
 
 class TurnList(Message, frozen=True):
@@ -72,6 +75,7 @@ class QueuePosition(Message, frozen=True):
 
     senior_count: int  # Of online tickets.
     is_online: bool
+    deferral: QueueDeferral | None = None
 
 
 class AccountPage(Message, frozen=True):

@@ -185,6 +185,8 @@ class JobTable:
             for job in _list_jobs(self._state)
         }
         for job_id, item in previous_states.items():
+            if item.job.kind is JobKind.EVALUATION and job_id not in self._job_states:
+                self._keep_queue_time(item)
             is_measured = item.job.kind is JobKind.GATE and job_id not in self._job_states
             if is_measured and item.validator_index is not None:
                 self._gate_durations.record_gate(item.validator_index, item.changed_ms, time_ms)
@@ -198,6 +200,12 @@ class JobTable:
             is_claimed = job_state.validator_index is not None
             if is_claimed and (is_overdue or job_state.validator_index not in online_indexes):
                 _release_job(job_state, time_ms)
+
+    def _keep_queue_time(self, replaced: _JobState) -> None:
+        """Otherwise each newer version would restart an evaluation's wait behind the audits."""
+        for item in self._job_states.values():
+            if item.job.kind is JobKind.EVALUATION and not replaced.earlier_indexes:
+                item.created_ms = replaced.created_ms
 
 
 def _get_audit_block(turn: Turn) -> int:
@@ -222,11 +230,11 @@ def _compute_queue_time_ms(job_state: _JobState, validator_index: int, time_ms: 
     job = job_state.job
     if job.kind in (JobKind.GATE, JobKind.UNDO):
         return -math.inf
-    if job.kind in (JobKind.EVALUATION, JobKind.STEERING):  # The latter has a poll of its own.
+    if job.kind is JobKind.STEERING:  # It has a poll of its own.
         return math.inf
     if validator_index in job_state.earlier_indexes:  # It may fail on this validator every time.
         return job_state.changed_ms
-    if job.kind is JobKind.AUDIT or time_ms < (job.turn.window_end_ms or 0):
+    if job.kind in (JobKind.AUDIT, JobKind.EVALUATION) or time_ms < (job.turn.window_end_ms or 0):
         return job_state.created_ms
     return -math.inf
 

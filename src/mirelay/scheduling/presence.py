@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from mirelay.ledger.rules.eligibility import find_poll_refusal
 from mirelay.ledger.state import LedgerState
-from mirelay.protocol.api import Presence
+from mirelay.protocol.api import Presence, QueueDeferral
 from mirelay.protocol.errors import ErrorCode, RequestError
 
 # A new leader estimates the front of the queue from the tickets of this many turns.
@@ -143,6 +143,15 @@ class PresenceTable:
         deferral = self._deferrals.get(account_id)
         has_wasted_calls = deferral is not None and len(self._state.turns) < deferral.end_turn_count
         return has_wasted_calls or self._state.is_deferred(account_id)
+
+    def find_deferral(self, account_id: str, time_ms: int) -> QueueDeferral | None:
+        if not self.is_deferred(account_id):
+            return None
+        end_turn_count = self._deferrals.get(account_id, _Deferral()).end_turn_count
+        return QueueDeferral(
+            max(self._state.get_deferral_end_ms(account_id) - time_ms, 0),
+            max(end_turn_count - len(self._state.turns), 0),
+        )
 
     def find_rank_number(self, account_id: str) -> int | None:
         """Return the number that orders the account in the queue, or None without a ticket."""

@@ -108,7 +108,7 @@ class Scheduler:
         state, time_ms = self._state, self.clock.time_ms
         turn = state.find_pending_turn(account_id)
         rank_number = self.presence.find_rank_number(account_id)
-        interval_ms, position = state.parameters.heartbeat_interval_ms, None
+        interval_ms, position, deferral = state.parameters.heartbeat_interval_ms, None, None
         if turn is not None:
             queue_state = QueueState.ASSIGNED
             interval_ms = state.get_terms(turn).heartbeat_interval_ms
@@ -122,6 +122,7 @@ class Scheduler:
         else:
             queue_state = QueueState.WAITING
             position = self.presence.get_position(rank_number, time_ms)
+            deferral = self.presence.find_deferral(account_id, time_ms)
             interval_ms = self._compute_waiting_interval(position)
             if is_overloaded and position >= DRAW_SIZE:
                 interval_ms = min(_OVERLOAD_FACTOR * interval_ms, _MAX_POLL_INTERVAL_MS)
@@ -139,6 +140,7 @@ class Scheduler:
             + state.recipe_revision
             + state.metric_revision,
             slot=SlotState.NONE if turn is None else self.slots.get_slot(turn.turn_id),
+            deferral=deferral,
         )
         if queue_state in (QueueState.CALLED, QueueState.ASSIGNED):
             revision = blake3(msgspec.json.encode(reply)).hexdigest(8)

@@ -4,7 +4,7 @@ import itertools
 import math
 import statistics
 
-from mirelay.protocol.api import DRAW_SIZE, SchedulerStatus
+from mirelay.protocol.api import DRAW_SIZE, QueueDeferral, SchedulerStatus
 from mirelay.protocol.overview import LedgerOverview, WaitEstimate
 from mirelay.protocol.stalls import Stall
 from mirelay.scheduling.scheduler import compute_waiting_interval_ms
@@ -20,12 +20,15 @@ def estimate_wait(
     scheduler: SchedulerStatus | None,
     stall: Stall | None,
     position: int | None = None,
+    deferral: QueueDeferral | None = None,
 ) -> WaitEstimate:
     """`position` counts the more senior online tickets. None stands for a new ticket."""
     if ledger is None or scheduler is None or (stall is not None and not stall.is_view_current):
         return WaitEstimate(unknown_reason="the state of the queue is unavailable")
     if stall is not None and stall.blocks_assignment:
         return WaitEstimate(unknown_reason="no turn can start")
+    if deferral is not None:
+        return WaitEstimate(unknown_reason=_describe_deferral(deferral))
     parameters, total_count = ledger.status.parameters, ledger.status.ticket_count
     poll_timeout_ms = compute_waiting_interval_ms(parameters, total_count) + parameters.lease_ms
     is_count_pending = scheduler.time_ms - scheduler.start_ms < poll_timeout_ms
@@ -51,6 +54,14 @@ def estimate_wait(
         _predict_duration_s(low_count, intervals_s, _LOW_QUANTILE),
         _predict_duration_s(high_count, intervals_s, _HIGH_QUANTILE),
     )
+
+
+def _describe_deferral(deferral: QueueDeferral) -> str:
+    remainders = [f"{max(math.ceil(deferral.remaining_ms / 60_000), 1):,} min"]
+    if deferral.remaining_turn_count:
+        turns = f"{deferral.remaining_turn_count:,} more turns"
+        remainders = [*remainders, turns] if deferral.remaining_ms else [turns]
+    return f"after unsuccessful turns, all other tickets go first for {' and '.join(remainders)}"
 
 
 def _predict_duration_s(turn_count: int, intervals_s: list[float], quantile: float) -> float:

@@ -12,6 +12,7 @@ import {
   createTable,
   createTurnLink,
   createVersionLink,
+  formatDiscardedVersions,
   formatDuration,
   formatNumber,
   formatWait,
@@ -42,11 +43,12 @@ function formatReward({ reward, is_final }) {
   return reward === null ? "–" : `${formatNumber(reward)}${is_final ? "" : " pending"}`;
 }
 
-function createUndoneNotice(revert) {
+function createUndoneNotice(revert, remainingPercent) {
   if (!revert) return [];
   const link = createVersionLink(revert.version);
   const action = revert.undo ? `subtracted ${revert.percent}% of its change` : "undid it";
-  const text = ["The model no longer contains this version: ", link, ` ${action}. ${revert.explanation}`];
+  const state = remainingPercent ? `still contains ${remainingPercent}% of` : "no longer contains";
+  const text = [`The model ${state} this version: `, link, ` ${action}. ${revert.explanation}`];
   return [createElement("p", { class: "notice", "data-key": "undone" }, ...text)];
 }
 
@@ -90,7 +92,7 @@ export function createTurnPage(page, overview) {
       ? [settlement ? "It did not become a version." : "It is not part of the model."]
       : ["It became ", createVersionLink(version), ", whose page has the download."];
   const summary = [
-    ...createUndoneNotice(page.undone_by),
+    ...createUndoneNotice(page.undone_by, page.remaining_percent),
     createElement("p", {}, ...result),
     createPager("turn", turn_id, 1, overview.ledger.recent_turns[0]?.turn_id),
   ];
@@ -109,8 +111,9 @@ export function createVersionPage({ record, turn, revert, undone_by }, overview)
   const { version, weights_hash } = record;
   const href = `v1/versions/${version}/weights`;
   const summary = [
-    ...createUndoneNotice(undone_by),
+    ...createUndoneNotice(undone_by, turn?.remaining_percent),
     createElement("p", {}, ...describeOrigin(record, revert)),
+    ...(revert && !revert.undo ? [createNote(`It discards ${formatDiscardedVersions(revert)}.`)] : []),
     createElement("a", { class: "button", href, download: "" }, "Download the weights"),
     createNote(`A safetensors file. Its weights hash, which is not the file's SHA-256, is ${weights_hash}.`),
     createNote("Once you have joined, this checks that hash against the ledger, and writes an identical file:"),
@@ -134,20 +137,25 @@ function createTurnListSection({ total_count, turns, has_older_turns }, overview
       createTurnLink(turn.turn_id),
       createStatusBadge(turn, overview),
       labelValue("by", createAccountLink(turn.account_id)),
-      turn.version === null ? "" : createVersionLabel(turn.version, page.undone_by !== null),
+      turn.version === null ? "" : createVersionLabel(turn.version, page.undone_by !== null && !page.remaining_percent),
       receipt.reward ? labelValue("Reward", formatReward(receipt)) : "",
       receipt.forfeited ? labelValue("Lost", formatNumber(receipt.forfeited)) : "",
       describeCause(turn),
       formatPaymentTime(page, overview),
     ];
   });
-  const children = rows.length ? [createTable(headings, rows, "turns"), createNote(TIME_NOTE)] : [createNote("No turn yet.")];
+  const emptyNote = createNote(total_count ? "No older turn." : "No turn yet.");
+  const children = rows.length ? [createTable(headings, rows, "turns"), createNote(TIME_NOTE)] : [emptyNote];
   if (has_older_turns) children.push(createLink(`#${path}?before=${turns.at(-1).turn.turn_id}`, "Older turns", "older"));
   return createSection("turn-list", ["Turns", `${formatNumber(total_count)} in total`], children, "wide");
 }
 
 export function createTurnListPage(list, overview) {
   return [createTurnListSection(list, overview, "turns")];
+}
+
+function formatPosition({ senior_count, deferral }) {
+  return deferral ? "deferred" : formatNumber(senior_count + 1);
 }
 
 function createQueueState({ exclusion_reason, pending_turn_id, ticket, position, wait }, { stall }) {
@@ -160,17 +168,18 @@ function createQueueState({ exclusion_reason, pending_turn_id, ticket, position,
   const isKnown = position !== null && isViewCurrent(stall);
   const rows = [
     ["Ticket", formatNumber(ticket.number)],
-    ["Position among online tickets", isKnown ? formatNumber(position.senior_count + 1) : "unknown"],
+    ["Position among online tickets", isKnown ? formatPosition(position) : "unknown"],
     ["Device", isKnown ? (position.is_online ? "online" : "offline") : "unknown"],
     ["Wait while online", isKnown ? formatWait(wait) : "unknown"],
   ];
-  return [...children, createTable([], rows), createNote("Turns are drawn among the most senior online tickets.")];
+  const cause = isKnown && wait.unknown_reason ? [createNote(`The wait is unknown: ${wait.unknown_reason}.`)] : [];
+  return [...children, createTable([], rows), ...cause, createNote("Turns are drawn among the most senior online tickets.")];
 }
 
 export function createAccountPage(page, overview) {
   const { statement } = page;
   const terms = [
-    ["Vouchers", statement.vouchers],
+    ["Vouchers and sponsored deposits", statement.vouchers],
     ["Rewards", statement.rewards],
     ["Challenge awards", statement.challenge_awards],
     ["Forfeited deposits", -statement.forfeited_deposits],

@@ -72,6 +72,11 @@ export function createVersionLink(version, key) {
   return createLink(`#versions/${version}`, `v${version}`, key);
 }
 
+export function formatDiscardedVersions({ version, restored_version }) {
+  const [first, last] = [restored_version + 1, version - 1];
+  return first === last ? `v${first}` : `v${first} to v${last}`;
+}
+
 export function formatWait({ low_s, high_s }) {
   if (high_s === null) return "unknown";
   if (!high_s) return "none";

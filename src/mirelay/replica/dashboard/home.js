@@ -11,6 +11,7 @@ import {
   createSection,
   createTable,
   createVersionLink,
+  formatDiscardedVersions,
   formatDuration,
   formatNumber,
   formatWait,
@@ -77,7 +78,8 @@ function formatCredits(amount, { credit_value }) {
   return `${formatNumber(amount)} (${value} ${credit_value.currency})`;
 }
 
-function createTerms({ pay, enrollment }, { parameters }, wait) {
+function createTerms({ pay, enrollment }, { parameters, close_reason }, wait) {
+  if (close_reason !== null) return [createNote(`The network is closed, so no new turn earns anything. ${describePay(pay)}`)];
   const rows = [
     ["Reward, by how much it helps", `0 to ${formatCredits(parameters.max_reward, enrollment)}`],
     ["Deposit, returned after the turn", formatCredits(parameters.deposit, enrollment)],
@@ -106,7 +108,13 @@ function formatInstallCommand({ task_name, task_options_json, is_private, enroll
   return `pip install --extra-index-url ${CPU_TORCH_INDEX} '${requirement}'`;
 }
 
-function createJoinSteps(page, { close_reason }) {
+function describeSponsorship({ next_sponsorship_ms }, overview) {
+  const waitMs = next_sponsorship_ms - panels.getLedgerTime(overview);
+  if (waitMs <= 0) return "Join. The operator sponsors your deposit.";
+  return `This hour's sponsored deposits are used up. Join in ${formatDuration(waitMs)}, or add --voucher with a voucher.`;
+}
+
+function createJoinSteps(page, { close_reason }, overview) {
   if (close_reason !== null) return [createNote("The network is closed, and assigns no more turns.")];
   const isBuiltIn = TASK_DESCRIPTIONS.has(page.task_name);
   const taskNote = isBuiltIn ? "" : " TASK is the operator's code. Read it before you run it.";
@@ -123,7 +131,7 @@ function createJoinSteps(page, { close_reason }) {
         formatInstallCommand(page),
       ),
       page.sponsored_deposit_count
-        ? createStep("Join. The operator sponsors your deposit.", `mirelay join '${page.link}'`)
+        ? createStep(describeSponsorship(page, overview), `mirelay join '${page.link}'`)
         : createStep("Get a VOUCHER that covers the deposit, and join.", `mirelay join --voucher 'VOUCHER' '${page.link}'`),
       createStep(`Test your computer and your data at the path DATA, for free.${layout}${taskNote}`, `mirelay check ${workArguments}`),
       createStep("Queue, train and get paid. Keep the computer online.", `mirelay contribute ${workArguments}`),
@@ -131,11 +139,20 @@ function createJoinSteps(page, { close_reason }) {
   ];
 }
 
+// `reverts` has the newest, so it includes any restore that discards one of them.
+function describeRevert(revert, reverts) {
+  const { version, restored_version, undo, percent } = revert;
+  if (!undo) return [" restored ", createVersionLink(restored_version), `, and discarded ${formatDiscardedVersions(revert)}`];
+  const text = [percent < 100 ? ` undid ${percent}% of ` : " undid ", createVersionLink(undo.version)];
+  const restore = reverts.findLast((item) => !item.undo && item.restored_version < version && version < item.version);
+  return restore ? [...text, ", but ", createVersionLink(restore.version), " discarded that undo"] : text;
+}
+
 function createInterventions({ reverts, revert_count, exclusions, exclusion_count }) {
   const items = [
-    ...reverts.map(({ version, restored_version, undo, explanation }) => {
-      const text = [createVersionLink(version), undo ? " undid " : " restored ", createVersionLink(undo?.version ?? restored_version)];
-      return createItem(version, [createBadge("revert", "warning"), " ", ...text], createNote(explanation));
+    ...reverts.map((revert) => {
+      const text = [createVersionLink(revert.version), ...describeRevert(revert, reverts)];
+      return createItem(revert.version, [createBadge("revert", "warning"), " ", ...text], createNote(revert.explanation));
     }),
     ...exclusions.map(({ account_id, explanation }) =>
       createItem(
@@ -157,7 +174,7 @@ export function createHomePage(page, overview) {
     createElement("dl", { id: "figures", class: "figures" }, ...panels.createFigures(ledger)),
     createSection("task", ["What is being trained"], createTask(page, status)),
     createSection("terms", ["What a turn earns and risks", "in credits"], createTerms(page, status, overview.wait)),
-    createSection("join", ["How to join"], createJoinSteps(page, status), "wide"),
+    createSection("join", ["How to join"], createJoinSteps(page, status, overview), "wide"),
     createSection("chain", ["Chain", "newest turn first"], panels.createChain(ledger, overview), "wide"),
     createSection("quality", ["Quality", "of the exported model, on held-out examples"], createChart(ledger.evaluations)),
     createSection("members", ["Now training"], panels.createMembers(ledger, overview)),

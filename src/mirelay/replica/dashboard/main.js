@@ -55,7 +55,15 @@ function showFreshness(text, tone) {
   main.classList.toggle("stale", tone === "bad");
 }
 
-function describeFreshness({ stall, lag_entry_count }) {
+// The leader and its followers notice this only after their timeouts.
+function lacksMajority({ replicas }) {
+  return 2 * replicas.filter(Boolean).length <= replicas.length;
+}
+
+function describeFreshness(overview) {
+  const { stall, lag_entry_count } = overview;
+  if (lacksMajority(overview)) return STALL_BADGES.ledger;
+  if (stall?.code === "closed") return ["Closed", ""];
   if (stall) return STALL_BADGES[stall.scope];
   if (lag_entry_count <= MAX_CURRENT_LAG) return ["Live", "good"];
   return [`This view lags by ${formatNumber(lag_entry_count)} entries`, "warning"];
@@ -83,7 +91,7 @@ function showNotices(overview) {
 // During an ordinary election, the page keeps the last conclusive state.
 function receiveOverview(overview) {
   if (overview.stall?.scope !== "unknown") conclusiveMs = performance.now();
-  else if (performance.now() - conclusiveMs < LEADER_CHANGE_TIMEOUT_MS) return;
+  else if (!lacksMajority(overview) && performance.now() - conclusiveMs < LEADER_CHANGE_TIMEOUT_MS) return;
   showFreshness(...describeFreshness(overview));
   storeOverview(overview);
 }
@@ -117,7 +125,14 @@ function renderPage() {
   if (!shownOverview) return;
   const { ledger } = shownOverview;
   showNotices(shownOverview);
+  const section = document.activeElement.closest("section");
   patchChildren(main, ledger ? createPage(shownOverview) : [createReplicaSection(shownOverview)]);
+  if (section && document.activeElement === document.body) {
+    // The focused element has left the page. The next Tab then continues in its section.
+    const target = section.isConnected ? section.querySelector("h2") ?? section : main;
+    target.tabIndex = -1;
+    target.focus({ preventScroll: true });
+  }
   if (!ledger) return;
   document.title = `${ledger.status.name} · Mirelay`;
   patchChildren(getElement("name"), [new Text(ledger.status.name)]);

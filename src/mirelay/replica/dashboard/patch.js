@@ -12,7 +12,7 @@ function patchNode(node, target) {
     return;
   }
   for (const name of node.getAttributeNames()) {
-    if (!target.hasAttribute(name)) node.removeAttribute(name);
+    if (!target.hasAttribute(name) && name !== "tabindex") node.removeAttribute(name);
   }
   for (const { name, value } of target.attributes) node.setAttribute(name, value);
   patchChildren(node, [...target.childNodes]);
