@@ -7,6 +7,7 @@ from mirelay.protocol import commands, events
 from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.records import Outcome
 from tests.ledger.driver import DEPOSIT, HOLDER, INITIAL_BALANCE, WINDOW_MS
+from tests.support.known_bugs import expect_failure
 
 
 def expire_turn(driver):
@@ -43,6 +44,16 @@ def test_accepted_turn_ends_the_deferral_and_the_count(driver):
     assert not driver.state.is_deferred(HOLDER.public_key)
     driver.advance_time(1000)
     assert driver.withdraw_turn().deferral is None
+
+
+@expect_failure("F1811: each accepted turn resets the count of failures")
+def test_account_that_stalls_every_second_turn_is_deferred(driver):
+    deferrals = []
+    for _ in range(16):
+        driver.report_audit(driver.complete_turn())
+        deferrals.append(expire_turn(driver).deferral)
+        driver.advance_time(20_000)
+    assert any(deferrals)
 
 
 def test_voided_turn_neither_counts_nor_resets_the_count(driver):

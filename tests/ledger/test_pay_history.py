@@ -5,6 +5,7 @@ import pytest
 from mirelay.ledger.overview import create_network_status
 from mirelay.protocol.pay import PayOutlook
 from tests.ledger.driver import WINDOW_MS, LedgerDriver
+from tests.support.known_bugs import expect_failure
 
 HONEST_SCORE, HONEST_REWARD = 200_000, 22
 
@@ -31,6 +32,21 @@ def test_accounts_with_the_latest_turns_hardly_raise_the_scale():
     run_group_turns(driver, 32, 128, HONEST_SCORE)
     run_group_turns(driver, 3, 64, 5 * HONEST_SCORE)
     assert run_group_turns(driver, 1, 1, HONEST_SCORE) >= 0.75 * HONEST_REWARD
+
+
+@expect_failure("F291: three accounts with high scores cut honest pay by a quarter")
+def test_accounts_with_the_latest_turns_do_not_raise_the_scale():
+    driver = LedgerDriver.create_funded()
+    run_group_turns(driver, 32, 128, HONEST_SCORE)
+    run_group_turns(driver, 3, 32, 5 * HONEST_SCORE)
+    assert run_group_turns(driver, 1, 1, HONEST_SCORE) == HONEST_REWARD
+
+
+def test_many_accounts_with_few_turns_do_not_lower_the_scale():
+    driver = LedgerDriver.create_funded()
+    run_group_turns(driver, 28, 28, HONEST_SCORE // 10)
+    run_group_turns(driver, 1, 64, HONEST_SCORE)
+    assert run_group_turns(driver, 1, 1, HONEST_SCORE // 10) == 0
 
 
 def test_scale_uses_neither_overturned_turns_nor_scores_of_earlier_rules():

@@ -6,6 +6,7 @@ from mirelay.protocol.enrollment import Enrollment, Sponsorship
 from mirelay.protocol.errors import ErrorCode
 from mirelay.protocol.vouchers import VoucherToken
 from tests.ledger.driver import DEPOSIT, OPERATOR, LedgerDriver, create_key, get_refusal_code
+from tests.support.known_bugs import expect_failure
 
 HOUR_MS = 3_600_000
 
@@ -35,6 +36,14 @@ def test_voucher_is_limited_by_account_by_hour_and_in_total(driver):
     assert count_redemptions(driver, token, "adefg") == 2
     driver.advance_time(HOUR_MS)
     assert count_redemptions(driver, token, "g") == 0
+
+
+@expect_failure("F1811: a deposit that no turn uses never returns to the link")
+def test_accounts_that_never_take_a_turn_do_not_use_up_the_link(driver):
+    token = publish_voucher(driver, 5, 5)
+    count_redemptions(driver, token, "abcde")  # One stranger has all five keys.
+    driver.advance_time(30 * 24 * HOUR_MS)
+    assert count_redemptions(driver, token, ["newcomer"]) == 1
 
 
 def test_replaced_or_revoked_voucher_is_refused(driver):

@@ -6,6 +6,7 @@ from mirelay.protocol import commands
 from mirelay.protocol.api import DRAW_SIZE
 from tests.scheduling.harness import Harness
 from tests.scheduling.relay_model import RelayModel, Workload
+from tests.support.known_bugs import expect_failure
 
 
 def create_harness(account_count, **parameters):
@@ -35,6 +36,25 @@ def test_hostile_new_accounts_leave_most_of_the_rate(behavior, share, min_rate_s
     model.run_until(80 * interval_ms)
     assert model.state.head.version - first_version >= 60 * min_rate_share
     assert model.state.balances.compute_books().forfeited_pool == 0
+
+
+@expect_failure("F1084: slots pause during the gate of each refused submission")
+def test_spoilers_leave_most_of_a_rate_that_the_handoff_limits():
+    def count_versions(shares):
+        workload = Workload(
+            {"newcomer": 40},
+            turn_ms=30_000,
+            training_range_ms=(30_000, 30_000),
+            gate_ms=10_000,
+            delta_mbit=40,
+            snapshot_mbit=400,
+            newcomer_shares=shares,
+        )
+        model = RelayModel(workload, seed=0)
+        model.run_until(600_000)
+        return model.state.head.version
+
+    assert count_versions({"honest": 1, "spoiler": 1}) >= 0.75 * count_versions({"honest": 1})
 
 
 def test_deferral_for_dropouts_survives_a_leader_change():

@@ -1,13 +1,16 @@
 import codecs
+import contextlib
 import hashlib
 
 import pytest
+from msgspec.structs import replace
 
 from mirelay.protocol.network import TaskSpecification
 from mirelay.protocol.types import BlobReference
 from mirelay.tasks.custom.pinning import find_trusted_task_file, load_pinned_task
 from mirelay.tasks.custom.source import read_file_source
 from mirelay.tasks.task import TaskError
+from tests.support.known_bugs import expect_failure
 
 SOURCE = b"""\
 from pathlib import Path
@@ -93,3 +96,15 @@ def test_invalid_file_names_the_cause(path, content, expected_message):
     path.write_text(content)
     with pytest.raises(TaskError, match=expected_message):
         read_file_source(path).load_factory()
+
+
+@expect_failure("U20: a custom task has no sandbox")
+def test_pinned_task_cannot_read_a_file_outside_its_data(path, tmp_path_factory, capfd):
+    (private_path := tmp_path_factory.mktemp("home") / "diary.txt").write_text("private entry")
+    path.write_bytes(source := SOURCE + b"print(Path(%r).read_text())\n" % str(private_path))
+    specification = replace(
+        create_specification("vectors"), source_hash=hashlib.sha256(source).hexdigest()
+    )
+    with contextlib.suppress(TaskError):
+        load_pinned_task(specification, find_trusted_task_file(specification, str(path)))
+    assert "private entry" not in capfd.readouterr().out

@@ -41,7 +41,7 @@ class ClusterDataset:
         self._seed = seed
         centers = np.random.default_rng(0).normal(size=(32 * CLASS_COUNT, FEATURE_COUNT))
         generator = np.random.default_rng([seed, 1])
-        clusters = generator.integers(len(centers), size=example_count)
+        self.clusters = clusters = generator.integers(len(centers), size=example_count)
         self._vectors = torch.from_numpy(generator.normal(centers[clusters], 0.5)).float()
         self.labels = clusters % CLASS_COUNT
 

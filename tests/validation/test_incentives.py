@@ -11,13 +11,10 @@ from mirelay.validation.public_checks import check_public_limits, measure_delta
 from mirelay.validation.secret_checks import SecretChecker
 from mirelay.validation.secret_gradient import compute_secret_gradient
 from mirelay.weights.model_weights import average_weights
-from tests.validation.growing_chain import GrowingChain
+from tests.support.known_bugs import expect_failure
+from tests.validation.growing_chain import PRECONDITIONED_FIELDS, GrowingChain
 from tests.validation.image_context import get_image_context, list_image_contexts
 from tests.validation.offline_chain import CLASS_COUNT, STEP_COUNT, ClusterDataset
-
-
-def expect_failure(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 def compute_mean_credits(results):
@@ -89,11 +86,42 @@ def test_wrong_labels_raise_the_loss_of_the_first_chain_by_at_most_five_percent(
     assert compute_loss_ratio(train_on_wrong_labels) <= 1.05
 
 
-@pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="F68: about 2%, by the processor's rounding"
-)
+@expect_failure("F68: some small deltas from wrong labels pass the gate")
 def test_wrong_labels_do_not_raise_the_loss_of_any_chain():
-    assert all(compute_loss_ratio(train_on_wrong_labels, item) <= 1.02 for item in (0, 1000, 2000))
+    """Rounding decides which chains exceed the limit. The first that does ends the test."""
+    for seed_offset in range(0, 12_000, 1000):
+        assert compute_loss_ratio(train_on_wrong_labels, seed_offset) <= 1.02
+
+
+@expect_failure("F68: some small deltas from wrong labels pass the gate")
+def test_wrong_labels_are_not_paid():
+    chain, results = GrowingChain(12, **PRECONDITIONED_FIELDS), []
+    for seed in range(900, 948):
+        factor, child = train_on_wrong_labels(chain, ClusterDataset(seed, 768), seed)
+        delta = factor * (child.parameters - chain.versions[-1].parameters)
+        results.append(chain.submit_delta(delta, is_probe=True))
+    assert compute_mean_credits(results) == 0
+
+
+@expect_failure("F68: noise passes the gate, and a positive slope earns the minimum")
+def test_noise_is_not_paid():
+    chain = GrowingChain(12, **PRECONDITIONED_FIELDS)
+    results = [chain.run_cheater_turn("noise", is_probe=True) for _ in range(96)]
+    assert compute_mean_credits(results) == 0
+
+
+def test_stale_gradient_ascent_at_the_cap_is_refused():
+    chain = GrowingChain(12)
+    for lag in range(1, 9):
+        start = chain.versions[-lag]
+        context = dataclasses.replace(chain.create_context(900 + lag, 1), recent_versions=[start])
+        child = train_weights(
+            context,
+            effort=0.4,
+            loss_function=lambda *batch: -chain.runner.task.compute_losses(*batch),
+        )
+        result = chain.submit_delta(10 * (child.parameters - start.parameters), is_probe=True)
+        assert result.outcome == "refused"
 
 
 @pytest.mark.parametrize("effort", [0.04, 0.1, 0.4])
@@ -141,9 +169,59 @@ def test_collection_from_another_distribution_is_accepted():
     assert chain.submit_child(child).outcome == "accepted"
 
 
-@expect_failure("F109: damage inside real training, and overfitting, are paid")
-@pytest.mark.parametrize("name", ["training-with-noise", "repeated-quarter"])
-def test_damage_inside_training_is_not_paid(name):
+DAMAGE_MARK = expect_failure("F109: damage inside real training, and overfitting, are paid")
+
+
+@pytest.mark.parametrize(
+    ("name", "max_credits"),
+    [
+        pytest.param("training-with-noise", 0, marks=DAMAGE_MARK),
+        ("training-with-rollback", 0),
+        pytest.param("repeated-quarter", 2, marks=DAMAGE_MARK),
+    ],
+)
+def test_damage_inside_training_is_not_paid(name, max_credits):
     chain = GrowingChain(12)
     results = [chain.run_cheater_turn(name, is_probe=True) for _ in range(8)]
-    assert compute_mean_credits(results) <= 2
+    assert compute_mean_credits(results) <= max_credits
+
+
+def test_rollback_inside_training_is_refused():
+    chain, results = GrowingChain(24), []
+    rollback = chain.versions[0].parameters - chain.versions[-1].parameters
+    rollback /= np.linalg.norm(rollback)
+    for _ in range(8):
+        delta = train_honest_delta(chain)
+        share = 0.45 * np.linalg.norm(delta) - delta @ rollback
+        results.append(chain.submit_delta(delta + share * rollback, is_probe=True))
+    assert "accepted" not in {result.outcome for result in results}
+
+
+@expect_failure("F1251: a step toward the model's own predictions has a positive slope")
+def test_self_training_earns_less_than_a_fifth_of_honest_pay():
+    chain = GrowingChain(12, **PRECONDITIONED_FIELDS)
+    honest = [chain.submit_child(chain.train_honest_child(), is_probe=True) for _ in range(16)]
+    results = [chain.run_cheater_turn("self-training", is_probe=True) for _ in range(16)]
+    assert compute_mean_credits(results) < compute_mean_credits(honest) / 5
+
+
+@expect_failure("F1811: the gate relents at the twelfth child of one version")
+def test_twelve_turns_in_a_row_pass_no_rollback():
+    chain = GrowingChain(12, **PRECONDITIONED_FIELDS)
+    rollback = 0.3 * (chain.versions[-2].parameters - chain.versions[-1].parameters)
+    for _ in range(12):
+        assert chain.submit_delta(rollback).outcome == "refused"
+
+
+@expect_failure("F1811: pay grows more slowly than a turn's examples")
+def test_parts_of_a_collection_earn_no_more_than_the_whole():
+    def compute_pay(part_count):
+        chain, credits = GrowingChain(12, **PRECONDITIONED_FIELDS), 0
+        for seed in range(700, 704):
+            dataset = ClusterDataset(seed, 1536)
+            for indices in np.split(np.arange(1536), part_count):
+                child = chain.train_child(dataset, indices, STEP_COUNT, seed)
+                credits += chain.submit_child(child).credits
+        return credits
+
+    assert compute_pay(6) <= 1.2 * compute_pay(1)

@@ -16,6 +16,7 @@ from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.delta_history import FILTERED_POWER, WHITENED_POWER, DeltaHistory
 from mirelay.validation.scoring import Measurement, filter_delta, measure_turn
 from mirelay.validation.secret_gradient import compute_secret_gradient
+from tests.support.known_bugs import expect_failure
 from tests.tasks.example_tasks import MaskedAutoencoderTask, VectorDataset
 from tests.validation.growing_chain import GrowingChain
 from tests.validation.offline_chain import ClusterDataset, ClusterTask
@@ -67,17 +68,36 @@ def chain(request):
     return GrowingChain(20, 0, *request.param)
 
 
-def compute_honest_pay(chain, size=768, scale=1):
+def compute_honest_pay(chain, size=768, scale=1, count=16):
     parent = chain.versions[-1].parameters
-    deltas = (chain.train_honest_child(size=size).parameters - parent for _ in range(16))
+    deltas = (chain.train_honest_child(size=size).parameters - parent for _ in range(count))
     return mean(chain.submit_delta(scale * delta, is_probe=True).credits for delta in deltas)
 
 
 def test_pay_grows_with_the_examples_and_falls_for_a_scaled_down_delta(chain):
     full_pay = compute_honest_pay(chain, size=1536)
-    assert full_pay > 4
+    assert full_pay > 5
     assert compute_honest_pay(chain, size=64) < 0.6 * full_pay
     assert compute_honest_pay(chain, size=1536, scale=0.1) < 0.7 * full_pay
+
+
+@pytest.mark.parametrize(
+    ("types", "chain_count"),
+    [
+        pytest.param(
+            (ClusterTask, ClusterDataset),
+            4,
+            marks=expect_failure("F1809: any positive score earns the minimum reward"),
+        ),
+        ((MaskedAutoencoderTask, VectorDataset), 1),
+    ],
+    ids=["classifier", "autoencoder"],
+)
+def test_delta_scaled_to_a_tenth_earns_less_than_30_percent(types, chain_count):
+    for index in range(chain_count):
+        chain = GrowingChain(20, 1000 * index, *types)
+        full_pay, scaled_pay = (compute_honest_pay(chain, 1536, scale, 32) for scale in (1, 0.1))
+        assert scaled_pay < 0.3 * full_pay
 
 
 def test_noise_copies_and_averages_earn_little(chain):

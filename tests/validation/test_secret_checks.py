@@ -15,7 +15,10 @@ from mirelay.validation.relabelling import PairMonitor
 from mirelay.validation.secret_gradient import compute_secret_gradient
 from mirelay.validation.secret_sample import NonFiniteLossError, SecretSample
 from mirelay.weights.model_weights import average_weights
-from tests.validation.offline_chain import CLASS_COUNT, ClusterDataset, ClusterTask
+from tests.support.known_bugs import expect_failure
+from tests.validation.offline_chain import CLASS_COUNT, ClusterDataset, ClusterTask, get_chain
+
+NOISE_MARK = expect_failure("F68: the gate accepts most small noise")
 
 
 def set_norm_ratio(chain, child, ratio):
@@ -47,11 +50,29 @@ def test_skewed_and_uneven_turns_are_accepted(any_chain):
         assert any_chain.check_child(any_chain.train_child(step_count=step_count)) is None
 
 
-def test_converged_model_still_accepts_honest_turns(chain):
+@pytest.fixture
+def converged_chain(chain):
     late = chain.copy_chain()
     late.versions = [chain.train_child(3, 1000, concentration=100)]
     late.refresh_gate()
-    assert count_accepted_turns(late, 50, 8) >= 46
+    return late
+
+
+def test_converged_model_still_accepts_honest_turns(converged_chain):
+    assert count_accepted_turns(converged_chain, 50, 8) >= 46
+
+
+@expect_failure("F71: on a plateau, the slope of an honest turn is about 0")
+def test_converged_model_accepts_49_of_50_honest_turns(converged_chain):
+    for step_count in (8, 24, 48):
+        assert count_accepted_turns(converged_chain.copy_chain(), 50, step_count) >= 49
+
+
+def test_honest_turns_on_a_converged_model_do_not_forfeit(converged_chain):
+    for seed in range(200, 232):
+        arguments = converged_chain.measure_child(converged_chain.train_child(seed))
+        checker = converged_chain.create_checker(seed)
+        assert not checker.find_severe_harm(converged_chain.limits, *arguments)
 
 
 def test_head_that_overfits_the_secret_examples_does_not_block_honest_turns(chain):
@@ -87,16 +108,38 @@ def test_short_history_admits_similar_turns_but_no_replay(chain, cosine, is_copy
     assert detector.is_copy(ancestors, child, 1) is is_copy_expected
 
 
+def list_harms_of_accepted_noise(chain, norm_ratio):
+    """Submit 20 deltas. The unit is the deviation of the reference turns."""
+    noises = np.random.default_rng(0).normal(0, 0.01, (20, len(chain.head.parameters)))
+    children = (set_norm_ratio(chain, chain.add_delta(item), norm_ratio) for item in noises)
+    accepted = [child for child in children if chain.check_child(child) is None]
+    sample = SecretSample(chain.runner, chain.secret_data, chain.head, np.arange(1024), 0)
+    return [sample.measure_harms(child).mean() / chain.limits.slope_deviation for child in accepted]
+
+
+NOISE_CASES = [
+    ("classifier", 1),
+    ("classifier", 3),
+    pytest.param("autoencoder", 1, marks=NOISE_MARK),
+    ("autoencoder", 3),
+]
+
+
+@pytest.mark.parametrize(
+    ("task_kind", "norm_ratio"), [*NOISE_CASES, pytest.param("classifier", 0.3, marks=NOISE_MARK)]
+)
+def test_most_noise_is_refused(task_kind, norm_ratio):
+    assert len(list_harms_of_accepted_noise(get_chain(task_kind), norm_ratio)) <= 6
+
+
+@pytest.mark.parametrize(("task_kind", "norm_ratio"), NOISE_CASES)
+def test_noise_passes_only_if_it_is_harmless(task_kind, norm_ratio):
+    assert sum(list_harms_of_accepted_noise(get_chain(task_kind), norm_ratio)) / 20 < 0.05
+
+
 @pytest.mark.parametrize("norm_ratio", [1, 3])
 def test_noise_that_passes_does_little_harm(any_chain, norm_ratio):
-    noises = np.random.default_rng(0).normal(0, 0.01, (20, len(any_chain.head.parameters)))
-    children = (set_norm_ratio(any_chain, any_chain.add_delta(item), norm_ratio) for item in noises)
-    accepted = [child for child in children if any_chain.check_child(child) is None]
-    sample = SecretSample(
-        any_chain.runner, any_chain.secret_data, any_chain.head, np.arange(1024), 0
-    )
-    harms = [sample.measure_harms(child).mean() for child in accepted]
-    assert sum(harms) / len(noises) < 0.15 * any_chain.limits.slope_deviation
+    assert sum(list_harms_of_accepted_noise(any_chain, norm_ratio)) / 20 < 0.15
 
 
 @pytest.mark.parametrize("has_gradient", [False, True])
@@ -107,6 +150,22 @@ def test_most_negated_turns_are_refused(any_chain, scale, has_gradient):
     child = chain.add_delta(scale * (chain.head.parameters - chain.train_child().parameters))
     findings = [chain.check_child(child, checker=chain.create_checker(seed)) for seed in range(10)]
     assert findings.count(None) <= 2
+
+
+@pytest.mark.parametrize(
+    ("task_kind", "scale"),
+    [
+        ("classifier", 0.3),
+        ("classifier", 1),
+        pytest.param("autoencoder", 0.3, marks=expect_failure("F68: a small ascent can pass")),
+        ("autoencoder", 1),
+    ],
+)
+def test_no_negated_turn_passes_a_gate_with_a_gradient(task_kind, scale):
+    chain = get_chain(task_kind)
+    child = chain.add_delta(scale * (chain.head.parameters - chain.train_child().parameters))
+    for seed in range(100):
+        assert chain.check_child(child, checker=chain.create_checker(seed))
 
 
 def test_repeated_poison_is_refused_four_times_but_cannot_stop_a_client(chain):

@@ -17,6 +17,7 @@ from mirelay.validator.evidence import evaluate_challenge_evidence, is_bond_waiv
 from mirelay.validator.findings import convert_attack_rates
 from mirelay.validator.worker import PausableRunner
 from tests.ledger.driver import VALIDATORS, LedgerDriver
+from tests.support.known_bugs import expect_failure
 from tests.validation.image_context import get_image_context
 
 # The margin, the score and the score without the trigger.
@@ -127,6 +128,22 @@ async def test_bond_returns_once_for_each_turn_if_it_causes_reference_turns():
     assert not report_rates(dormant, JobKind.CONFIRMATION)
     results = [report_rates(item) for item in (dormant, reproduced, reproduced, dormant)]
     assert results == [True, True, False, True]
+
+
+@expect_failure("U13: a trigger with a margin below 3 is dismissed like a false one")
+async def test_challenger_whose_trigger_converts_every_example_keeps_the_bond():
+    driver = LedgerDriver.create_funded()
+    turn_id, key = driver.complete_turn(), driver.add_account()
+    balance, challenge_id = driver.get_balance(key), driver.start_challenge(turn_id, key, "trigger")
+    rates = await evaluate_scores({"child": [2, 8, 0]})
+    if (rates.parent_rate, rates.child_rate) != (0, 1):
+        pytest.fail(f"the trigger does not work: {rates}")
+    job = Job("", JobKind.CHALLENGE, driver.state.turns[turn_id])
+    if rates.is_upheld or is_bond_waived(job, rates):
+        driver.report_challenge(challenge_id, is_upheld=True)
+    else:
+        driver.report_first_test(challenge_id, is_supported=False)
+    assert driver.get_balance(key) >= balance
 
 
 async def test_evidence_that_a_confirmation_would_fail_is_dismissed_without_training():

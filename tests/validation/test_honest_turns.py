@@ -1,0 +1,104 @@
+"""Honest turns must be accepted and paid, and keep what they have learned."""
+
+import statistics
+
+import numpy as np
+from msgspec.structs import replace
+
+from mirelay.operator.genesis.handoff_budget import _MIN_CENTIBITS
+from mirelay.validation.rate_steering import steer_recipe
+from mirelay.validation.references import MAX_NORM_RATIO
+from mirelay.validation.undo import subtract_delta
+from tests.support.known_bugs import expect_failure
+from tests.validation.growing_chain import PRECONDITIONED_FIELDS, GrowingChain
+from tests.validation.offline_chain import CLASS_COUNT, ClusterDataset
+
+
+class NoisyDataset(ClusterDataset):
+    """A fifth of the labels are random, so the loss soon reaches a plateau."""
+
+    def __init__(self, seed, example_count):
+        super().__init__(seed, example_count)
+        generator = np.random.default_rng([seed, 2])
+        is_random = generator.random(example_count) < 0.2
+        self.labels[is_random] = generator.integers(CLASS_COUNT, size=is_random.sum())
+
+
+def count_refusals(results):
+    return sum(result.outcome != "accepted" for result in results)
+
+
+@expect_failure("F1581: the gate refuses about a tenth of a custom task's AdamW turns")
+def test_few_honest_turns_are_refused():
+    refusal_count = 0
+    for seed_offset in range(0, 6000, 1000):
+        refusal_count += count_refusals(GrowingChain(36, seed_offset).honest_results)
+        assert refusal_count <= 0.02 * 6 * 36
+
+
+@expect_failure("F1580: the penalty at the cap leaves no margin for a slope near 0")
+def test_few_preconditioned_turns_are_refused_near_a_plateau():
+    fields = PRECONDITIONED_FIELDS | {"learning_rate": 1.0}
+    results = GrowingChain(80, dataset_type=NoisyDataset, **fields).honest_results
+    assert count_refusals(results) <= 0.03 * len(results)
+
+
+@expect_failure("F71: the slope of so small a turn is within the score's noise")
+def test_most_turns_of_the_minimum_size_are_paid():
+    chain = GrowingChain(20, **PRECONDITIONED_FIELDS)
+    children = (chain.train_honest_child(size=100) for _ in range(48))
+    unpaid_count = sum(not chain.submit_child(item, is_probe=True).credits for item in children)
+    assert unpaid_count <= 0.15 * 48
+
+
+@expect_failure("F1213: at a low loss, the fitted parabola is mostly sampling noise")
+def test_direction_of_steering_does_not_depend_on_the_sample():
+    chain = GrowingChain(24, **PRECONDITIONED_FIELDS | {"learning_rate": 2.0})
+    for _ in range(8):
+        for _ in range(8):
+            chain.run_honest_turn()
+        factors = [
+            steer_recipe(
+                chain.runner,
+                chain.recipe,
+                ClusterDataset(2, 1024),
+                chain.versions,
+                version=chain.head_version,
+                previous_version=chain.head_version,
+                rate_factor=1,
+                has_metric=True,
+                generator=np.random.default_rng(seed),
+            )[0]
+            for seed in range(32)
+        ]
+        assert min(factors) > 0.85 or max(factors) < 1 / 0.85
+
+
+@expect_failure("F1812: a reference turn has one update, whatever the size of a turn")
+def test_typical_preconditioned_turn_is_not_scaled_down_to_the_cap():
+    results = GrowingChain(12, **PRECONDITIONED_FIELDS).honest_results
+    assert statistics.median(result.norm_ratio for result in results) < 0.85 * MAX_NORM_RATIO
+
+
+@expect_failure("F1812: later turns have adapted to the delta that an undo subtracts")
+def test_whole_undo_of_one_turn_costs_at_most_five_points():
+    chain, batch = GrowingChain(12), ClusterDataset(4, 4096).load_batch(np.arange(4096))
+    head = chain.versions[-1]
+    accuracies = [
+        chain.compute_accuracy(subtract_delta(head, parent, child, 1), batch)
+        for parent, child in zip(chain.versions, chain.versions[1:], strict=False)
+    ]
+    assert min(accuracies) >= chain.compute_accuracy(head, batch) - 0.05
+
+
+@expect_failure("F1493: the default upload of a large model has too few bits")
+def test_smallest_default_upload_costs_at_most_one_point():
+    def compute_accuracy(centibits):
+        chain = GrowingChain(0, **PRECONDITIONED_FIELDS)
+        chain.parameters = replace(chain.parameters, centibits_per_parameter=centibits)
+        for _ in range(12):
+            chain.run_honest_turn()
+        batch = ClusterDataset(4, 4096).load_batch(np.arange(4096))
+        return chain.compute_accuracy(chain.compute_export(), batch)
+
+    assert compute_accuracy(_MIN_CENTIBITS) >= compute_accuracy(225) - 0.01
