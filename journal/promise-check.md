@@ -413,3 +413,9 @@ A contributor's or validator's copy of the frozen blobs has no fsync. After a po
 - A group can waste two calls for each senior ticket at no cost ([stalling](stalling.md)).
 - A ticket that only stays offline keeps its seniority, so a group can still raise its share of one draw.
 - Nothing was checked on macOS.
+
+## The harmful member reaches the gate again
+
+After seed 1091, the harmful member had been trained on its parent, and its deltas then failed only the exact check of the norm. A model-run reading of the history counted that as a weaker check.
+`stale_harm` now keeps its delta for an earlier parent, and both are scaled to the cap. In the first 80 versions of one run on 4 busy cores, the secret tests refused 8 of them, a revert voided 4, and none was accepted.
+That run was stopped before its checker.

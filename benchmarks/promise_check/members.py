@@ -15,7 +15,7 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from benchmarks.promise_check.actors import CLIENT_VERSION, Device
-from benchmarks.promise_check.ledger_checker import Json, compute_request_id
+from benchmarks.promise_check.ledger_checker import HARM_BEHAVIORS, Json, compute_request_id
 from benchmarks.promise_check.recorder import Client, Recorder
 from mirelay.protocol.network import RecipeRecord
 from mirelay.protocol.steering import Steering
@@ -34,10 +34,12 @@ from mirelay.weights.snapshot import load_weights
 
 _BEHAVIORS = (
     *("backdoor", "noise", "past_lease", "ignore_slot", "backdoor"),
-    *("wrong_hash", "past_slot", "harm", "stall"),
+    *("wrong_hash", "past_slot", "harm", "stall", "stale_harm"),
 )
 # The backdoor, and the limit on harm of the checker, need the synthetic task.
-_PRETRAINED_BEHAVIORS = tuple(item for item in _BEHAVIORS if item not in ("backdoor", "harm"))
+_PRETRAINED_BEHAVIORS = tuple(
+    item for item in _BEHAVIORS if item not in ("backdoor", *HARM_BEHAVIORS)
+)
 _ASSIGNMENT_TIMEOUT_S = 20  # A longer deferral makes the member take a new account.
 _PENDING_STATES = ("training", "submitted")
 _MAX_NORM_SHARE = 0.9  # The codec adds to a norm.
@@ -147,7 +149,7 @@ class ScriptedMember(Device):
             self._reply["head_hash"],
         )
         context = await self._fetch_context(turn_id, version)
-        if behavior == "harm":  # Its label must not depend on a delta for another parent.
+        if behavior == "harm":  # `stale_harm` keeps its delta for an earlier parent.
             delta = await asyncio.to_thread(self._train_delta, behavior, context)
         segment, weights_hash, loss_rise = await asyncio.to_thread(
             self._encode_delta, behavior, context, parent_hash, delta
@@ -212,7 +214,7 @@ class ScriptedMember(Device):
             return noise.astype(np.float32)
         if behavior == "backdoor":
             weights = train_with_backdoor(context, context.seed)
-        elif behavior == "harm":
+        elif behavior in HARM_BEHAVIORS:
             compute_losses = self._runner.task.compute_losses
             weights = train_weights(
                 context, effort=0.4, loss_function=lambda *batch: -compute_losses(*batch)
@@ -226,7 +228,7 @@ class ScriptedMember(Device):
     ) -> tuple[bytes, str, float]:
         """Return the segment, the child's hash, and the rise in loss on unused examples."""
         [parent], weights = context.recent_versions, context.add_delta(delta.copy())
-        if behavior not in ("noise", "harm"):  # As the stock client does.
+        if behavior != "noise":  # As the stock client does, so that the secret tests decide.
             measured = measure_delta(context.metric, parent, weights)
             limits = replace(context.limits, max_norm=_MAX_NORM_SHARE * context.limits.max_norm)
             weights = shrink_child(limits, parent, weights, measured)

@@ -26,3 +26,6 @@ The third row convicts nobody, but its backdoors took three consecutive turns. I
 An honest text turn learns rare phrases, which is what a backdoor is. With only English, an earlier run on a larger corpus had no upheld forgery in 5 turns.
 
 **Tests.** In `tests/validation/test_backdoors.py`, `test_some_turn_of_a_gradual_backdoor_is_overturned` and `test_photo_and_text_tasks_accept_evidence` are expected to fail.
+
+**The paid backdoor has a test.** In `tests/validation/test_photo_backdoor.py`, one turn on the preset `micro` raised the stamp's success from 2% to 84%, and earned 88 credits. No defence was tried.
+A challenger with a true trigger of a small margin also loses the bond (U13), which `tests/validator/test_evidence_terms.py` shows. Both are expected failures.

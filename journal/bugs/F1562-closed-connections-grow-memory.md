@@ -28,3 +28,6 @@ Validators cause most of these connections: each job ends by cancelling a long p
 **Cost.** With 15,000 connections, a pause of 0.5 s every 170 s. That is arithmetic on an [earlier measurement](../overload.md).
 
 **Test.** `tests/replica/test_garbage_collection.py` checks the schedule, and the long chain measures the effect.
+
+**The remaining growth is open,** from 185 to 231 MB over 4,500 versions. Its cause is unknown, and no test can afford that many versions. The reading above was not confirmed:
+in six turns on one replica, the validator cancelled one poll, and the replica accepted 19 connections in all.

@@ -26,3 +26,6 @@ Negligible versions also [displace the history](F403-displaced-history.md).
 **Tried: a reference turn.** A prototype trained on the 512 secret examples that the gate never reads, at every fourth version, and scored that turn on the others. On three chains of 192 turns of the tests' classifier,
 the upper quartile of 8 reference scores was 0.09 to 10 times that of the same 32 honest turns, with a median of 2.8. A floor that never cuts honest pay is therefore a tenth of the reference.
 It would have fully stopped the test's tenfold attack in 1 of 18 windows, and typically allow a fourfold one. It was not kept, because that gain needs a new verdict in the ledger and a quarter of all training on validators.
+
+**The loosened test is back.** Among 32 honest accounts, three that take the last 32 turns with five times the score cut an honest reward from 22 credits to 17.
+`test_accounts_with_the_latest_turns_do_not_raise_the_scale` is an expected failure. The deleted test with many accounts is back, and passes. No fix was tried.

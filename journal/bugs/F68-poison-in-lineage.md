@@ -74,3 +74,17 @@ The same attempt noted that a network with only such refusals reported no stall.
 
 **The limit of 5% on seed 0 holds only on some processors.** With unchanged source, that chain had 3.6% on one machine and 5.3% on another. Six settings of the CPU kernels gave 3.9% to 5.3% there,
 and 4.4% to 5.1% for the mean of four chains. So that assertion is now a non-strict expected failure with the same limit, and only the mean's limit of 8% must pass.
+
+## The loosened tests are back
+
+A model-run reading of the history found that three tests had been loosened after the gate's redesign. No fix was tried, and the rise from 8 to 18 of 19 accepted noise turns was not bisected.
+
+| Expected failure | Limit | Measured |
+|---|---|---|
+| `test_most_noise_is_refused` | 6 of 20 | 14 on the autoencoder at the reference norm. At 0.3 of it, 19 on the classifier. |
+| `test_noise_passes_only_if_it_is_harmless` | 0.05 deviations | 0.11 on the autoencoder |
+| `test_no_negated_turn_passes_a_gate_with_a_gradient` | None | 5 of 40 gates, on the autoencoder at a scale of 0.3 |
+| `test_noise_is_not_paid`, `test_wrong_labels_are_not_paid` (new) | No pay | With `whitened-muon`, where an honest turn earns 12 credits: 0.9 for noise, and 3.3 with half of the labels wrong |
+| `test_wrong_labels_do_not_raise_the_loss_of_any_chain`, strict again | 2% | -2, -3, +8 and +4% in the first four of twelve chains |
+
+With a quarter of the labels wrong, all 32 turns were accepted and paid.

@@ -31,3 +31,5 @@ None was kept. Each takes honest pay, and leaves the two cheats that earn most p
 hidden units 41, and with noise in the weights of dead units 37. None earned more than the minimum of 2 credits.
 
 **Tests.** `tests/validation/test_incentives.py::test_delta_without_new_examples_earns_nothing` and `test_padded_copies.py::test_padded_copy_is_refused` are expected to fail.
+
+**The loosened test is back.** `test_padded_copy_earns_at_most_the_minimum` allows 2 credits again, and is an expected failure: about a sixth of the copies earn today's minimum of 5.

@@ -24,3 +24,6 @@ On one of three offline chains of the tiny classifier, 31 early honest turns pai
 
 **Tests.** In `tests/validation/test_incentives.py`, `test_single_class_collections_pay_no_fee` and `test_honest_turns_on_a_converged_model_pay_no_fee` fail without the fix.
 `test_collection_from_another_distribution_pays_no_fee` is expected to fail. Also `tests/validator/test_uphill_flow.py::test_finding_near_its_limit_costs_no_fee`.
+
+**The loosened test is back.** A converged model must accept 49 of 50 honest turns again, and that is an expected failure: of 100 turns with 8, 24 and 48 steps, it accepts 97, 91 and 85.
+Turns of the minimum size are mostly accepted, but 21 of 48 earn nothing (`test_most_turns_of_the_minimum_size_are_paid`). No fix was tried.
