@@ -10,4 +10,6 @@ benefit". That happened on 260 spoken digits, and on 1,200 pairs of pseudo-words
 own, repeated examples, so it probably refused any task that a few hundred examples teach. The limits now come from two reference turns, which need no benefit, and a running
 network reports when its scores are noise.
 
+Trial turns have since returned with other rules, and accept such a network ([F1765](F1765-init-proves-nothing.md)).
+
 **Test.** `benchmarks/fine_tuning` creates a network with the real Whisper-Tiny. No unit test reproduced the refusal.

@@ -19,4 +19,7 @@ The new one uses unseen examples, and asks only what the network needs: that a c
 
 **Cost.** About five turns of training, one secret gradient, one metric and two reference turns, in `init` and in `set-recipe --secret-data`.
 
+**Whisper.** `init` accepted the real Whisper-Tiny with `step_count = 16`, on 1,330 pairs of pseudo-words that eSpeak NG spoke in Swahili, which resembles F1060's second case.
+The trial turns took 85 s of about 16 minutes, on four shared cores.
+
 **Test.** `operator/test_trial_turns.py`.
