@@ -123,6 +123,14 @@ async def test_replicas_repair_corrupt_and_lost_blobs_and_an_empty_disk(start_ne
         await network.check_weights(replica_id)
 
 
+def damage_frozen_files(directory, keeps_stamp):
+    for path in directory.glob("*.frozen"):
+        status = path.stat()
+        with path.open("r+b") as file:
+            file.write(b"\x01" * status.st_size)
+        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns + (0 if keeps_stamp else 10**9)))
+
+
 @pytest.mark.parametrize("keeps_stamp", [False, True])
 async def test_running_client_repairs_its_mapped_weights(
     start_network, tmp_path, monkeypatch, keeps_stamp
@@ -130,11 +138,7 @@ async def test_running_client_repairs_its_mapped_weights(
     network, expected = await start_network(), create_frozen_weights().frozen
     synchronizer = WeightsSynchronizer(network.client, tmp_path / "weights")
     weights = await synchronizer.get_weights(0)
-    for path in (tmp_path / "weights").glob("*.frozen"):
-        status = path.stat()
-        with path.open("r+b") as file:
-            file.write(b"\x01" * status.st_size)
-        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns + (0 if keeps_stamp else 10**9)))
+    damage_frozen_files(tmp_path / "weights", keeps_stamp)
     with pytest.raises(AssertionError):
         assert_equal_tensors(weights.frozen, expected)
     if keeps_stamp:
@@ -143,6 +147,14 @@ async def test_running_client_repairs_its_mapped_weights(
         )
     await synchronizer.get_weights(0)
     assert_equal_tensors(weights.frozen, expected)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F1151: verified every 10 minutes")
+async def test_silent_damage_is_repaired_before_the_next_use(start_network, tmp_path):
+    synchronizer = WeightsSynchronizer((await start_network()).client, tmp_path / "weights")
+    await synchronizer.get_weights(0)
+    damage_frozen_files(tmp_path / "weights", keeps_stamp=True)
+    assert_equal_tensors((await synchronizer.get_weights(0)).frozen, create_frozen_weights().frozen)
 
 
 async def test_backup_verifies_and_restores_the_blobs(start_network, tmp_path):
