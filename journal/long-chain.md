@@ -56,7 +56,8 @@ The median gap between versions was 0.39 s, the 99th percentile 1.6 s and the lo
 | One update a turn, to lower the norm | 55 | It refused 41 of 96, half of them for `harm`. |
 | `muon`, with garbage collection by time | About 2,300 | The replica still grew from 206 MB at version 1,000 to 260, by fragmentation. |
 
-So the finished chain does not exercise a steered rate.
+So the finished chain does not exercise a steered rate. It used the scenario of commit 3760d504. The scenario has since returned to the optimizer, the turns,
+the secret examples and the cheaters of the second attempt, because the easier workload hid [F1580](bugs/F1580-refusals-at-the-cap.md). It was not run again at its full length.
 
 ### Why honest turns were refused
 
