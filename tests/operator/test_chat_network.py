@@ -12,8 +12,6 @@ from mirelay.cli.indexing import index_with_progress
 from mirelay.contributor.review.session import PAGE_SIZE
 from mirelay.operator.genesis.staging import stage_inputs
 from mirelay.protocol.tokens import encode_invite
-from mirelay.validation.findings import ReasonCode
-from mirelay.validation.secret_checks import SecretChecker
 from tests.contributor.network import run_in_background, run_network
 from tests.contributor.scripted import ScriptedContributor, ScriptedOptions, wait_for_condition
 from tests.support.commands import run_mirelay_json
@@ -81,22 +79,10 @@ async def check_exclusions(network, data_path):
     assert submitted.submission is not None
 
 
-def ignore_statistical_findings(monkeypatch):
-    """The gate still evaluates the turn. It refuses some honest ones, depending on their seed."""
-    check_child = SecretChecker.check_child
-
-    def check_finite_loss(*arguments, **keywords):
-        finding = check_child(*arguments, **keywords)
-        return finding if finding and finding.reason_code is ReasonCode.NON_FINITE_LOSS else None
-
-    monkeypatch.setattr(SecretChecker, "check_child", check_finite_loss)
-
-
 async def test_tokenizer_reaches_contributor_validator_and_export(tmp_path, monkeypatch, capsys):
     # Signal handlers require the main thread, which runs the network.
     for name in ("model", "model_comparison"):
         monkeypatch.setattr(f"mirelay.cli.{name}.run_command", asyncio.run)
-    ignore_statistical_findings(monkeypatch)
     (data_path := tmp_path / "conversations").mkdir()
     write_numbers(data_path / "good.jsonl", range(2, 4096, 16))
     write_records(data_path / "bad.jsonl", create_conversation("Hi"))
