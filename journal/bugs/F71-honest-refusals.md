@@ -27,3 +27,4 @@ On one of three offline chains of the tiny classifier, 31 early honest turns pai
 
 **The loosened test is back.** A converged model must accept 49 of 50 honest turns again, and that is an expected failure: of 100 turns with 8, 24 and 48 steps, it accepts 97, 91 and 85.
 Turns of the minimum size are mostly accepted, but 21 of 48 earn nothing (`test_most_turns_of_the_minimum_size_are_paid`). No fix was tried.
+With `whitened-muon`, collections of one class earn 0.2 credits a turn, against 13 for mixed ones (`test_most_collections_of_one_class_are_paid`).

@@ -51,6 +51,13 @@ def test_most_turns_of_the_minimum_size_are_paid():
     assert unpaid_count <= 0.15 * 48
 
 
+@expect_failure("F71: a turn on one class hardly lowers the loss of all classes")
+def test_most_collections_of_one_class_are_paid():
+    chain = GrowingChain(20, **PRECONDITIONED_FIELDS)
+    children = (chain.train_honest_child(concentration=0) for _ in range(16))
+    assert sum(chain.submit_child(item, is_probe=True).credits > 0 for item in children) > 8
+
+
 @expect_failure("F1213: at a low loss, the fitted parabola is mostly sampling noise")
 def test_direction_of_steering_does_not_depend_on_the_sample():
     chain = GrowingChain(24, **PRECONDITIONED_FIELDS | {"learning_rate": 2.0})

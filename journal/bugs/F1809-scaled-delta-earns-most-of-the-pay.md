@@ -1,0 +1,25 @@
+# F1809: a delta scaled to a tenth earns most of the pay (open)
+
+**Found by** a model-run reading of the history: the limit in its test had been raised from 30% of full pay to 70%.
+
+**How it shows.** On four chains of the tests' classifier with AdamW, a tenth of an honest delta earned 28 to 72% of the whole delta's pay. Its author teaches the model almost nothing.
+
+**Cause.** The score is a slope in standard errors, which does not depend on the scale. The audit lowers it in proportion once the delta changes the losses less than half as much as a reference turn.
+That leaves about a fifth, but any score above 0 earns the minimum of 5 credits, and the mean honest turn of that chain earns 6 to 9.
+
+**What failed.** Two steeper penalties were applied to the same measurements. Cells are mean credits of 32 turns on two new chains: today; with the penalty squared; with no pay below a quarter of the reference's effect.
+
+| Turn | Classifier, AdamW | Classifier, `whitened-muon` | Autoencoder, AdamW |
+|---|---|---|---|
+| Honest, 768 examples | 7.3; 7.3; 7.3 | 12.9; 12.9; 12.9 | 17.6; 17.6; 17.6 |
+| The same, scaled by 0.1 | 3.9; 0; 0 | 2.7; 0.6; 0.4 | 2.2; 0; 0 |
+| The same, scaled by 0.25 | 4.9; 3.9; 1.5 | 9.1; 7.3; 8.4 | 6.3; 4.5; 3.8 |
+| Honest, 100 examples | **1.9; 0.2; 0** | 4.5; 4.2; 4.5 | **1.8; 0.8; 0.8** |
+| Honest, one class | **1.7; 0; 0** | 0.2; 0.2; 0.2 | |
+
+Both pass the test, and both were rejected. With AdamW, an honest turn of the minimum size or of one class has the same effect as the scaled delta, 0.07 to 0.09 of the reference's, and would earn nothing.
+The cheater would only scale by 0.25.
+
+**Not tried.** A minimum reward that shrinks with the delta. It needs the size in the audit's report, and a new rule in the ledger.
+
+**Test.** `tests/validation/test_scoring.py::test_delta_scaled_to_a_tenth_earns_less_than_30_percent`, whose case `classifier` is an expected failure.
