@@ -9,3 +9,5 @@
 from 1.61 to 1.08 a version. It has not passed the deterministic simulator, and was not merged. A slot that follows the measured handoffs was not tried.
 
 It also occurs [on separate machines](../rate-on-separate-machines.md), so busy cores are not the whole cause.
+
+**Test.** In `tests/scheduling/test_network_faults.py`, a ready member that needs two slots for its handoff loses its turn to three faster ones. It is expected to fail. Nothing further was tried.

@@ -75,7 +75,7 @@ def test_new_leader_grants_two_leases(harness):
     harness.run_for(3200, [harness.other])
     assert harness.outcome is None
     harness.run_for(200, [harness.other])
-    assert harness.outcome == ABANDONED
+    assert harness.outcome == VOIDED
 
 
 def test_submission_ends_the_lease_and_is_voided_without_a_verdict(harness):

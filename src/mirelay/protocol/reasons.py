@@ -51,6 +51,7 @@ _TEMPLATES = {
     "inverse_failed": "Subtracting the turn left a worse model than its parent, so the parent was "
     "restored.",
     "parent_reverted": "Parent version {version} was reverted.",
+    "max_version": "An undo left no version for the turn up to max_version={version}.",
     "rules_upgraded": "The network was upgraded during the turn.",
     "withdrawn_stopped": "The contributor stopped before submitting.",
     "withdrawn_self_check": "The contributor withdrew because the turn failed the self-check.",

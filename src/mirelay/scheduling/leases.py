@@ -29,6 +29,7 @@ class _Lease:
     segments: list[BlobReference] = field(default_factory=list)
     parent_version: int = 0  # Of `segments`.
     gate_started_ms: int | None = None
+    is_inherited: bool = False  # From an earlier leader, and not renewed since.
 
 
 class LeaseTable:
@@ -37,7 +38,7 @@ class LeaseTable:
         self._clock = clock
         # After an election, members may first wait for the failed leader, so they get two leases.
         self._leases = {
-            turn.turn_id: _Lease(clock.time_ms + state.get_terms(turn).lease_ms)
+            turn.turn_id: _Lease(clock.time_ms + state.get_terms(turn).lease_ms, is_inherited=True)
             for turn in state.pending_turns
         }
 
@@ -64,7 +65,8 @@ class LeaseTable:
         lease.is_acknowledged |= is_named
 
     def renew_lease(self, turn: Turn) -> None:
-        self._get_lease(turn).renewed_ms = self._clock.time_ms
+        lease = self._get_lease(turn)
+        lease.renewed_ms, lease.is_inherited = self._clock.time_ms, False
 
     def reserve_upload(self, turn: Turn, segment: BlobReference) -> None:
         """Count a segment against the turn's quota, which bounds the disk that uploads use."""
@@ -105,11 +107,15 @@ class LeaseTable:
             lease.parent_version, lease.segments = self._state.head.version, []
         return lease
 
-    def _check_lease(self, turn: Turn) -> ExpireTurn | None:
-        lease_ms = self._state.get_terms(turn).lease_ms
-        if self._clock.time_ms - self._get_lease(turn).renewed_ms <= lease_ms:
+    def _check_lease(self, turn: Turn) -> ExpireTurn | VoidTurn | None:
+        lease, lease_ms = self._get_lease(turn), self._state.get_terms(turn).lease_ms
+        if self._clock.time_ms - lease.renewed_ms <= lease_ms:
             return None
-        return ExpireTurn(turn.turn_id, (Reason("no_heartbeat", {"timeout_ms": lease_ms}),))
+        reason = Reason("no_heartbeat", {"timeout_ms": lease_ms})
+        # The member may have been cut off with the earlier leader, and cannot cause an election.
+        if lease.is_inherited and self._state.rules_version >= 5:
+            return VoidTurn(turn.turn_id, (reason, Reason("outage")))
+        return ExpireTurn(turn.turn_id, (reason,))
 
     def _check_gate_timeout(self, turn: Turn) -> VoidTurn | None:
         lease, timeout_ms = self._get_lease(turn), self._state.get_terms(turn).gate_timeout_ms

@@ -97,6 +97,8 @@ class SlotTable:
         was_open, self._is_open = self._is_open, find_submission_blocker(state) is None
         if was_open and self._is_open:
             self._slot_time_ms += time_ms - self._update_ms
+        elif not self._is_open and state.submitted_turn is None:
+            self._extend_timeouts(time_ms - self._update_ms)
         self._update_ms = time_ms
         if self._head_version != state.head.version:
             self._end_slots()
@@ -116,7 +118,7 @@ class SlotTable:
         for turn_id, member in self._members.items():
             timeout_ms = state.get_terms(state.turns[turn_id]).turn_timeout_ms
             missed_version = member.missed_version
-            version_count = 0 if missed_version is None else state.head.version - missed_version
+            version_count = 0 if missed_version is None else self._count_turns_after(missed_version)
             if version_count >= _MAX_OVERTAKING_VERSION_COUNT:
                 reason = Reason("overtaken", {"version_count": version_count})
             elif (
@@ -128,6 +130,17 @@ class SlotTable:
                 continue
             commands.append(ExpireTurn(turn_id, (reason,)))
         return commands
+
+    def _extend_timeouts(self, elapsed_ms: int) -> None:
+        """A ready member cannot submit during an undo or a full backlog of audits."""
+        for member in self._members.values():
+            if member.is_ready:
+                member.timeout_start_ms += elapsed_ms
+
+    def _count_turns_after(self, version: int) -> int:
+        """An inverse overtakes nobody."""
+        versions = self._state.versions
+        return sum(versions[item].turn_id is not None for item in range(version + 1, len(versions)))
 
     def _update_member(self, turn: Turn, member: _Member) -> None:
         was_queued, member.is_ready = member.is_queued, self._is_ready(turn)

@@ -145,7 +145,9 @@ def void_overdue_turns(state: LedgerState, time_ms: int) -> list[Event]:
 def void_turn(state: LedgerState, command: commands.VoidTurn) -> list[Event]:
     if state.rules_version >= 5 and command in find_overdue_turns(state, state.time_ms):
         return _void_overdue_turn(state, command)
-    turn = state.get_open_turn(command.turn_id, TurnState.SUBMITTED)
+    turn = state.get_turn(command.turn_id)
+    if state.rules_version < 5 or turn.state is not TurnState.TRAINING:
+        turn = state.get_open_turn(command.turn_id, TurnState.SUBMITTED)
     return close_turn(state, turn, Outcome.VOIDED, "network_fault", command.reasons)
 
 

@@ -10,9 +10,13 @@ from mirelay.protocol.records import Turn, TurnState
 
 
 def get_own_training_turn(state: LedgerState, account_id: str, turn_id: int) -> Turn:
-    if state.get_turn(turn_id).account_id != account_id:
+    if (turn := state.get_turn(turn_id)).account_id != account_id:
         raise RequestError(
             ErrorCode.UNAUTHORIZED, f"Turn {turn_id} does not belong to account {account_id}."
+        )
+    if state.rules_version >= 5 and turn.state in (TurnState.REFUSED, TurnState.DEFERRED):
+        raise RequestError(
+            ErrorCode.TURN_CLOSED, f"Turn {turn_id} is {turn.state}, and awaits its settlement."
         )
     return state.get_open_turn(turn_id, TurnState.TRAINING)
 

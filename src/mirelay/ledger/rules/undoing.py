@@ -112,7 +112,20 @@ def report_undo(
             reasons=(undo.reason,),
             validator_index=validator_index,
             inverse=Inverse(undo.version, report.percent, report.segments),
-        )
+        ),
+        *_void_excess_turns(state),
+    ]
+
+
+def _void_excess_turns(state: LedgerState) -> list[Event]:
+    """The inverse takes a version, so the most junior members may exceed `max_version`."""
+    if state.rules_version < 5 or (max_version := state.parameters.max_version) is None:
+        return []
+    reasons = (Reason("max_version", {"version": max_version}),)
+    return [
+        event
+        for turn in state.pending_turns[max(max_version - state.head.version - 1, 0) :]
+        for event in close_turn(state, turn, Outcome.VOIDED, "max_version", reasons)
     ]
 
 

@@ -1,0 +1,18 @@
+# F1808: the network's faults counted against its members (partly fixed)
+
+**Found by** model-run readings of the design and the journal. In a checked record under faults, 14 of 63 honest turns ended, lost their tickets, and counted toward a deferral.
+
+**Causes and fixes.**
+
+| Cause | Fix |
+|---|---|
+| A member that was cut off with the old leader expired like a dropout. | Under rules 5, a new leader voids a turn whose lease ends without one poll or upload at that leader. The ticket returns, and no failure counts. |
+| After a missed slot, `turn_timeout_ms` ran while an undo or a full backlog of audits blocked all submissions. | It stops meanwhile, for a member that is ready. |
+| Inverses counted among the three versions that overtake a member. | Only turns count. |
+
+**What a staller gains.** One that is silent across an election keeps its ticket once. It cannot cause elections, and its earlier failures still count. One that reaches the new leader, or is not ready during an undo, expires as before.
+
+**Still open.** An outage that only clients see, without an election, looks like a dropout, as in [F354](F354-outage-that-no-probe-detects.md). So does a second fault after a member has reached the new leader. Such a turn loses its ticket and counts.
+The record under faults was not run again, so the share of the 14 that remains is unknown.
+
+**Tests.** `tests/scheduling/test_network_faults.py`, with an expected failure for the open part. `test_new_leader_grants_two_leases` expected the abandoned turn, and now expects a voided one at the same instant.

@@ -1,0 +1,58 @@
+"""Turns that an undo or a deferral interrupts."""
+
+import pytest
+
+from mirelay.ledger.rules.turns import find_submission_blocker
+from mirelay.protocol import commands
+from mirelay.protocol.errors import ErrorCode
+from mirelay.protocol.reasons import Reason
+from mirelay.protocol.records import TurnState
+from tests.ledger.driver import DEPOSIT, HOLDER, SUCCESSOR, LedgerDriver, get_refusal_code
+
+
+@pytest.mark.parametrize(
+    ("rules_version", "max_version", "expected_count"), [(5, 5, 2), (5, 4, 1), (4, 4, 2)]
+)
+def test_inverse_voids_the_turns_that_would_exceed_max_version(
+    rules_version, max_version, expected_count
+):
+    driver = LedgerDriver.create_funded(
+        rules_version=rules_version, pipeline_depth=2, max_version=max_version
+    )
+    for _ in range(2):
+        driver.report_audit(driver.complete_turn(driver.add_account()))
+    turn_ids = [driver.start_turn(key) for key in (HOLDER, SUCCESSOR)]
+    driver.undo_version(1)
+    driver.report_undo()
+    assert [turn.turn_id for turn in driver.state.pending_turns] == turn_ids[:expected_count]
+    for turn_id in turn_ids[expected_count:]:
+        assert driver.get_settlement(turn_id) == ("voided", 0, DEPOSIT, 0)
+        assert "max_version=4" in driver.state.turns[turn_id].settlement.explanation
+        assert SUCCESSOR.public_key in driver.state.tickets
+
+
+@pytest.mark.parametrize(
+    ("rules_version", "expected_code"), [(5, ErrorCode.TURN_CLOSED), (4, ErrorCode.STATE_CONFLICT)]
+)
+def test_request_for_a_deferred_turn_is_told_that_it_ended(rules_version, expected_code):
+    driver = LedgerDriver.create_funded(rules_version=rules_version)
+    _, turn = driver.withdraw_turn(), driver.withdraw_turn()
+    assert turn.state is TurnState.DEFERRED
+    assert get_refusal_code(driver.submit_turn(HOLDER, turn.turn_id)) is expected_code
+
+
+@pytest.mark.parametrize("rules_version", [4, 5])
+def test_only_rules_5_void_a_turn_in_training(rules_version):
+    driver = LedgerDriver.create_funded(rules_version=rules_version)
+    driver.apply(commands.VoidTurn(turn_id := driver.start_turn(), (Reason("outage"),)))
+    expected = ("voided", 0, DEPOSIT, 0) if rules_version == 5 else None
+    assert driver.get_settlement(turn_id) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F1786: an undo has no timeout")
+def test_undo_that_no_validator_completes_does_not_block_submissions_for_ever(driver):
+    for _ in range(2):
+        driver.report_audit(driver.complete_turn(driver.add_account()))
+    driver.overturn_turn(1)
+    driver.advance_time(10**10)
+    assert find_submission_blocker(driver.state) is None
