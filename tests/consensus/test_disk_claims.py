@@ -6,6 +6,7 @@ import pytest
 
 from mirelay.consensus import disk_claims
 from mirelay.consensus.messages import AppendRequest, TermNotice
+from tests.consensus.checker import ViolationError
 from tests.consensus.test_availability import start_cluster
 from tests.consensus.test_safety import elect_replica, heal_cluster, restart_replica
 
@@ -116,3 +117,19 @@ def test_empty_peer_ends_the_recovery_of_a_move_that_never_completed():
         switch_machine(cluster, moved_id, first_machine)
     cluster.replace_disk(stopped_id)
     cluster.wait_for_convergence()
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="F01: no `Rejoin` records the move")
+def test_return_from_a_machine_with_a_copied_counter_loses_no_committed_entry():
+    cluster, leader_id, (moved_id, lagging_id) = start_cluster()
+    cluster.stop_replica(moved_id)
+    first_machine = cluster.machines[moved_id]
+    switch_machine(cluster, moved_id, replace(first_machine, store=first_machine.store.copy()))
+    cluster.run_for(1000)
+    cluster.stop_replica(lagging_id)
+    index = cluster.propose_payload(leader_id, b"acknowledged")
+    cluster.run_until(lambda: cluster.get_node(leader_id).commit_index == index)
+    cluster.stop_replica(leader_id)
+    cluster.start_replica(lagging_id)
+    switch_machine(cluster, moved_id, first_machine)
+    cluster.run_for(10_000)

@@ -11,14 +11,14 @@ from tests.consensus.checker import ViolationError
 from tests.consensus.test_safety import heal_cluster, restart_replica, start_cluster
 
 
-def restore_beside_lagging_peer(restored_id, restarted_ids=(), timerless_ids=()):
+def restore_beside_lagging_peer(restored_id, restarted_ids=(), timerless_ids=(), age_ms=3000):
     """Replicas 0 and 1 commit an entry. One forgets it, and reaches only replica 2."""
     cluster = start_cluster(3, RaftNode)
     cluster.exchange_clocks()
     restore_snapshot = cluster.processes[restored_id].take_snapshot()
     cluster.set_partition([0, 1])
     index = cluster.propose_payload(0, b"acknowledged")
-    cluster.run_for(3000)
+    cluster.run_for(age_ms)
     assert cluster.get_node(0).commit_index == index
     restore_snapshot()
     for replica_id in restarted_ids:
@@ -68,6 +68,12 @@ def test_storing_the_entries_of_an_unconfirmed_leader_is_unsafe():
 @pytest.mark.xfail(strict=True, raises=ViolationError, reason="F1031: no peer has any evidence")
 def test_restore_beside_a_restarted_peer_loses_no_committed_entry():
     restore_beside_lagging_peer(1, restarted_ids=[2])
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="F1031: clocks may differ by 2 s")
+def test_restore_of_a_recent_snapshot_loses_no_committed_entry(monkeypatch):
+    monkeypatch.setattr("tests.consensus.cluster.RESTORE_DURATION_MS", 500)
+    restore_beside_lagging_peer(1, age_ms=500)
 
 
 def test_slow_clock_and_long_partition_are_no_rollback():

@@ -203,3 +203,15 @@ async def test_backup_uses_the_new_base_if_the_last_entry_deleted_the_old_one(
     await network.replicas.replace_disk(0, tmp_path / "backup")
     await wait_for_state(network, 0, RecoveryState.CURRENT)
     assert (await network.fetch_raw(0, "/v1/versions/5/weights")).body == expected.body
+
+
+async def test_only_copy_of_the_base_is_repaired_from_a_backup(network, tmp_path, monkeypatch):
+    """The remedy of docs/recovery.md, without a restart."""
+    await archive_and_lose_versions(network, tmp_path / "store", monkeypatch)
+    create_backup(network.replicas.configs[0], tmp_path / "backup")
+    flip_bit(path := get_base_path(network, network.get_data_directory(0)))
+    get_status = partial(network.client.get_replica_status, 0)
+    await wait_until(get_status, lambda status: status.repair_error)
+    shutil.copy(get_base_path(network, DataDirectory(tmp_path / "backup")), path)
+    await wait_until(get_status, lambda status: not status.repair_error)
+    assert (await network.fetch_raw(0, "/v1/versions/5/weights")).status == 200

@@ -204,3 +204,10 @@ async def test_internal_port_requires_a_certificate_with_the_right_role(start_ne
     replica_context = create_client_context(ca_pem, config.certificate_file, config.tls_key_file)
     response = await send_request(replica_context, "POST", "/internal/v1/jobs", data=b"{}")
     assert response.decode_error().code is ErrorCode.UNAUTHORIZED
+
+
+async def test_submission_has_one_segment(probe):
+    submission = await probe.holder.upload_turn(probe.turn)
+    padded = msgspec.structs.replace(submission, segments=2 * submission.segments)
+    message = probe.sign(probe.holder.key, padded)
+    await probe.check_request(ErrorCode.REQUEST_TOO_LARGE, "2 segments", message)

@@ -32,3 +32,19 @@ async def test_no_leader_applies_a_copy_of_a_refused_withdrawal(start_network):
 
         await owner.submit_request(key, request)  # It replaces its outdated checkpoint by itself.
         assert (await owner.get_account(key.public_key)).balance == 5
+
+
+async def test_no_leader_applies_a_refused_withdrawal_without_a_checkpoint(start_network):
+    network, key, request = await start_network(3), SigningKey.generate(), WithdrawCredits(15, "a")
+    client = network.client
+    copy = key.sign(client.network_id, Purpose.REQUEST, request)
+    with pytest.raises(RequestError):
+        await client.submit_signed(copy)
+    token = network.operator.issue_voucher(20)
+    await client.submit_request(key, token.create_request(key.public_key))
+    network.cluster.kill_node(Role.REPLICA, await network.cluster.wait_until_serving())
+    with pytest.raises(RequestError, match="no checkpoint"):
+        await client.submit_signed(copy)
+    async with NetworkClient(network.invite) as owner:  # It takes the checkpoint of the refusal.
+        await owner.submit_request(key, request)
+        assert (await owner.get_account(key.public_key)).balance == 5

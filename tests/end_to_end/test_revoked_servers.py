@@ -11,7 +11,8 @@ from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.restores import find_restored_urls
 from mirelay.operator.recovery.replacement import replace_replica
-from mirelay.protocol.api import ReplicaStatus
+from mirelay.protocol.api import INDEX_HEADER, ReplicaStatus
+from mirelay.protocol.checkpoints import HASH_HEADER
 from mirelay.protocol.commands import SetPaused
 from mirelay.protocol.network import Role
 from mirelay.protocol.records import Receipt
@@ -111,3 +112,31 @@ async def test_one_certificate_cannot_answer_for_other_replicas(start_network):
         assert restored_urls == network.invite.urls
     finally:
         await server.close()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="F20: contact with a majority never expires"
+)
+async def test_running_client_gets_no_receipt_from_a_server_that_was_revoked_since(
+    start_network, tmp_path
+):
+    network = await start_network(3)
+
+    async def answer_as_leader(request):
+        status = ReplicaStatus(2, True, True, 2, 1, 1, 1)
+        answer = status if request.path == "/v1/replica" else Receipt("0" * 64, 1)
+        headers = {INDEX_HEADER: "1", HASH_HEADER: network.invite.network_id}
+        return web.Response(body=encode_canonical_json(answer), headers=headers)
+
+    async with NetworkClient(network.operator.invite, timeout_s=10) as client:
+        await client.require_majority_contact()
+        config = await revoke_replica(network, tmp_path / "new")
+        for index in (0, 1):
+            network.cluster.kill_node(Role.REPLICA, index)
+        server = RawTestServer(answer_as_leader, host="127.0.0.1", port=config.port)
+        await server.start_server(
+            ssl=create_public_server_context(config.certificate_file, config.tls_key_file)
+        )
+        async with server:
+            with pytest.raises(NetworkUnavailableError):
+                await client.submit_request(network.operator.key, SetPaused(True))

@@ -89,7 +89,8 @@ def format_signed(network, key, message):
     """Format a ledger request or a presence poll."""
     is_presence = isinstance(message, api.Presence)
     purpose = Purpose.PRESENCE if is_presence else Purpose.REQUEST
-    signed = key.sign(network.invite.network_id, purpose, message)
+    checkpoint = None if is_presence else network.checkpoint
+    signed = key.sign(network.invite.network_id, purpose, message, checkpoint)
     return format_request("POST", "/v1/presence" if is_presence else "/v1/requests", signed)
 
 

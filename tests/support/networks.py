@@ -122,6 +122,11 @@ class NetworkSession:
         self._ssl_context = create_client_context(self.invite.ca_pem)
         self._clients = []
 
+    @property
+    def checkpoint(self):
+        """The newest entry that any client has seen."""
+        return max(self._clients, key=lambda client: client.index).checkpoint
+
     def get_data_directory(self, replica_id):
         return DataDirectory(self.cluster.layout.get_data_directory(Role.REPLICA, replica_id))
 

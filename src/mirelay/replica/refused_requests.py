@@ -22,6 +22,30 @@ MAX_REFUSAL_COUNT = 65_536
 _ACCOUNT_REQUEST_TYPES = {"withdraw_credits", "open_challenge", "join_queue", "leave_queue"}
 
 
+def _is_guarded(state: LedgerState, message: SignedMessage) -> bool:
+    return (
+        message.signer == state.genesis.operator_key
+        or decode_operation(message.payload).type in _ACCOUNT_REQUEST_TYPES
+    )
+
+
+def require_signed_checkpoint(state: LedgerState, message: SignedMessage) -> None:
+    """Without one, a later leader could not tell a new request from the copy of a refused one.
+
+    Requests for a ticket are exempt: they move no credits, and are also signed offline.
+    """
+    if (
+        message.checkpoint is msgspec.UNSET
+        and _is_guarded(state, message)
+        and decode_operation(message.payload).type not in ("join_queue", "leave_queue")
+    ):
+        raise RequestError(
+            ErrorCode.STATE_CONFLICT,
+            "This request has no checkpoint. Sign it again, with the checkpoint of this response.",
+            ledger_index=state.index,
+        )
+
+
 class RefusedRequests:
     """The refusals of one leader. An earlier one may have refused anything up to `last_index`."""
 
@@ -33,10 +57,7 @@ class RefusedRequests:
     @contextmanager
     def guard_check(self, message: SignedMessage) -> Iterator[None]:
         """Record a refusal that the block raises. Otherwise refuse an outdated `message`."""
-        is_guarded = (
-            message.signer == self._state.genesis.operator_key
-            or decode_operation(message.payload).type in _ACCOUNT_REQUEST_TYPES
-        )
+        is_guarded = _is_guarded(self._state, message)
         try:
             yield
         except RequestError:

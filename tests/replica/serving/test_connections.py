@@ -303,3 +303,15 @@ async def test_member_keeps_priority_beside_all_other_members_and_calls(server):
         for index in range(parameters.max_member_count + parameters.call_count - 1):
             server.table.grant_priority(Mock(), f"account-{index}")
         assert connection.has_priority
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F850: a claim is not verified")
+async def test_holder_connects_beside_a_flood_that_claims_turn_traffic(server, monkeypatch):
+    monkeypatch.setattr(admission, "MAX_WAITING_COUNT", 4)
+    monkeypatch.setattr(server.table, "capacity", 100)
+    with contextlib.ExitStack() as stack:
+        *_, holder_socket = (
+            stack.enter_context(send_hello(server, tls_contexts.TrafficClass.TURN))
+            for _ in range(21)
+        )
+        assert await receive_first_byte(holder_socket) != b""

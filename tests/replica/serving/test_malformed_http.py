@@ -30,10 +30,11 @@ CONTROL_TEXT = '\0\x1b[2J\r\nMirelay-Index: 0\r\n\u2028\u202e"\\</script>=1+1'
 def format_payload(network, key, payload):
     """Sign arbitrary text as a request, as docs/protocol.md describes."""
     private_key = Ed25519PrivateKey.from_private_bytes(key.seed)
+    checkpoint = str(network.checkpoint)
     signature = private_key.sign(
-        f"mirelay/1\nrequest\n{network.invite.network_id}\n{payload}".encode()
+        f"mirelay/1\nrequest\n{network.invite.network_id} {checkpoint}\n{payload}".encode()
     )
-    message = SignedMessage(key.public_key, payload, signature.hex(), PROTOCOL_VERSION)
+    message = SignedMessage(key.public_key, payload, signature.hex(), PROTOCOL_VERSION, checkpoint)
     return format_request("POST", "/v1/requests", message)
 
 

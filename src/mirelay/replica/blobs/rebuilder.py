@@ -1,8 +1,10 @@
 """Rebuilds a version from the nearest full weights (journal/weight-checkpoints.md)."""
 
 import asyncio
+import errno
 import os
 import secrets
+import shutil
 from collections.abc import AsyncIterator, Sequence
 from contextlib import AbstractContextManager, AsyncExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass, field
@@ -30,6 +32,7 @@ REBUILD_ERRORS = (BlobUnavailableError, MemoryError, OSError, ValueError)
 _DOWNLOAD_TIMEOUT_S = 10.0
 _MIN_SLOW_ATTEMPT_BYTES = 4 * 1024 * 1024  # A source that times out with fewer is left for another.
 _SCAN_BATCH_LENGTH = 64
+_LOG_RESERVE_BYTES = 8 * 1024 * 1024  # A failed write of the log ends the replica.
 
 
 class ArchiveRequiredError(Exception):
@@ -244,6 +247,7 @@ class VersionRebuilder:
         turns: Sequence[TurnFiles],
     ) -> Path:
         path = await asyncio.to_thread(cache.reserve_path, version.weights_hash)
+        await _require_free_space(cache.directory, state.genesis.weights.size_bytes)
         call = partial(replay_turns, base_path, turns, path, version.weights_hash)
         await self._process.run_call(call, state.genesis.weights.size_bytes)
         await asyncio.to_thread(cache.record_snapshot, version.weights_hash)
@@ -269,6 +273,7 @@ class VersionRebuilder:
         path = partial_path or self._create_download_path()
         try:
             for is_resumed in (True, False) if partial_path else (False,):
+                await _require_free_space(path.parent, size_bytes - count_stored_bytes(path))
                 await _complete_file(session, url, path, size_bytes, timeout_s)
                 async with self._verification_lock:
                     if await self._verify_weights(path, version.weights_hash):
@@ -318,6 +323,18 @@ class VersionRebuilder:
     def _create_download_path(self) -> Path:
         """The next start of the replica deletes a file with this name."""
         return self._snapshots.directory / f".{secrets.token_hex(8)}{TEMPORARY_SUFFIX}"
+
+
+async def _require_free_space(directory: Path, size_bytes: int) -> None:
+    """Refuse a write that would fill the disk, even if only until its temporary file is deleted."""
+    await asyncio.to_thread(recreate_directory, directory)
+    free_bytes = (await asyncio.to_thread(shutil.disk_usage, directory)).free
+    if free_bytes < (required_bytes := size_bytes + _LOG_RESERVE_BYTES):
+        raise OSError(
+            errno.ENOSPC,
+            f"{os.strerror(errno.ENOSPC)}: {free_bytes} bytes are free, and the weights and the "
+            f"log's reserve require {required_bytes}",
+        )
 
 
 async def _complete_file(

@@ -18,6 +18,7 @@ from mirelay.protocol.records import Receipt
 from mirelay.protocol.signing import SIGNED_MESSAGE_DECODER, Purpose, SignedMessage
 from mirelay.protocol.types import Message, decode_json
 from mirelay.replica.lost_requests import refuse_lost_request
+from mirelay.replica.refused_requests import require_signed_checkpoint
 from mirelay.replica.routes import batches
 from mirelay.replica.routes.forwarding import Forwarder
 from mirelay.replica.runtime import ReplicaRuntime
@@ -161,7 +162,9 @@ class WriteApi:
         refuse_lost_request(state, message, request)
         if message.compute_id() not in state.receipts:
             _refuse_padding(message, request)
+            _refuse_further_segments(request)
             _refuse_retired_score(message, request)
+            require_signed_checkpoint(state, message)
         is_exempt = (
             # Anyone can copy an applied request from the ledger, so a replay costs nothing.
             message.compute_id() in state.receipts
@@ -199,6 +202,15 @@ def _refuse_padding(message: SignedMessage, request: commands.Request) -> None:
             ErrorCode.REQUEST_TOO_LARGE,
             f"The payload has {size_bytes} bytes, and its content permits {max_bytes}. "
             "Remove its whitespace.",
+        )
+
+
+def _refuse_further_segments(request: commands.Request) -> None:
+    """Each segment costs every decoder a pass over all weights, however few bytes it has."""
+    if isinstance(request, commands.SubmitTurn) and len(request.segments) > 1:
+        raise RequestError(
+            ErrorCode.REQUEST_TOO_LARGE,
+            f"The submission has {len(request.segments)} segments. Encode the delta as one.",
         )
 
 
