@@ -51,3 +51,6 @@ it. So an ACTIVE leader writes nonce 0 there, and the disk's last writer counts 
 `tests/consensus/test_disk_claims.py` and `tests/end_to_end/test_moved_replica.py` fail without the check. Before the fix,
 the schedule `moved_replica` failed in 76 of 120 seeds of the consensus simulator (57 lost entries, 19 second leaders), and in
 35 of 96 seeds of the replica simulator. [Results after it](../fault-schedules.md).
+
+The copied counter is still open, and loses a committed entry in the simulator: `test_return_from_a_machine_with_a_copied_counter_loses_no_committed_entry` is expected to fail. Nothing was tried.
+Binding the counter to the kernel's boot id is left to try. The case of `--trust-disk` ended with that option.

@@ -90,3 +90,9 @@ Reads work as before. `has_majority_contact` labels them in the library, and the
 can still be misled by a server that is revoked after that.
 
 The expected failure is replaced by `test_isolated_newcomer_gets_no_receipt_or_turn_from_a_revoked_server`.
+
+## Still open: a client that is already running
+
+A model-run reading of this entry named that last case, and it now has a reproduction. A client meets a majority, replica 2 is replaced, and the other two stop. A server with the revoked certificate then gives the client a receipt for a request that no ledger has.
+Nothing was tried. Contact that expires would only shorten the exposure. Confirming each receipt with a majority would end it, for one more round trip to two replicas a request.
+`test_running_client_gets_no_receipt_from_a_server_that_was_revoked_since` is expected to fail.

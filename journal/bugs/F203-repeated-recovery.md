@@ -30,3 +30,4 @@ uncommitted entry. The backup still has it.
 **Cost.** One field in the status. The process keeps running, so monitoring must read `network status`.
 
 **Test.** `tests/end_to_end/test_history_conflicts.py`, which also follows the remedy. That the newer backup wins by itself is an expected failure there.
+The limit above, a conflict in only the last write, is known by reading and has no test.

@@ -1,4 +1,4 @@
-# F850: a flood that claims to be turn traffic can cost an honest holder a fee (ended with the fees)
+# F850: a flood that claims to be turn traffic ends honest turns (open)
 
 **Found by** reasoning in the journal, and reproduced by a model-run audit of the suspected bugs.
 
@@ -24,4 +24,4 @@ which changes the protocol and every client's pool of connections. That was too 
 
 **Test.** `tests/replica/serving/test_connections.py::test_holder_connects_beside_a_flood_that_claims_turn_traffic` is expected to fail. It shows the shedding, and not the fee.
 
-**Under rules 4** a lost lease returns the whole deposit, so that test is deleted. The shedding is unchanged: such a flood can still end the turn, and repeated ones defer the account.
+**Under rules 4** a lost lease returns the whole deposit, and that test was deleted with the fees. It is restored, and still fails, because the shedding is unchanged: such a flood can end the turn, and repeated ones defer the account. No fix was tried.

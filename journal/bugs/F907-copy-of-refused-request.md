@@ -21,7 +21,10 @@ reported the refusal never does. This covers withdrawals, challenges, joining an
 
 **Cost.** One more round trip for a request that was signed before an election.
 
-**Limits.** A request without a checkpoint is protected only while the leader remembers its id. An answer that asks for a retry, such as
-`overloaded`, is no refusal.
+**Requests without a checkpoint** were protected only while the leader remembered their id, as a model-run reading of this entry noted. On three real replicas, such a withdrawal was refused, and applied after an election.
+The leader now refuses them with the same `state_conflict`, which it already did after every cold start. A client that has read nothing yet needs one more round trip, and one that never signs a checkpoint must start to.
+
+**Limits.** `join_queue` and `leave_queue` need no checkpoint, because tickets are also signed offline. A late copy moves no credits, and gives no turn without the account's signed polls. An answer that asks for a retry, such as
+`overloaded`, is no refusal. Neither is `segment_missing`, or the refusal of `activate_rules` while a machine lacks the release: by reading, a copy of those can apply once the cause is gone.
 
 **Tests.** `tests/ledger/test_refused_request_copies.py`, and `tests/end_to_end/test_refused_requests.py` with a killed leader.

@@ -6,7 +6,7 @@
 
 **Cause.** The output is staged in a temporary directory, which only a running process deleted. [F211](F211-mount-point-output.md) had covered mount points only.
 
-**Fix.** The directory is named `.OUTPUT.mirelay-staging-*`, and each command that completes that output deletes the others. `network init` and `model export` share the function.
+**Fix.** The directory is named `OUTPUT.mirelay-staging-*` (hidden until [F975](F975-hidden-staging-directory.md)), and each command that completes that output deletes the others. `network init` and `model export` share the function.
 
 **Rejected.** Deleting `.OUTPUT.*`, the earlier name, which can match a user's directory. Deleting before the rename, when a concurrent command could still publish a partly deleted directory.
 
@@ -36,6 +36,6 @@ temporary directory. `network init` has no operator directory yet, so it uses th
 
 **Rejected.** One record for each user, because a service account can lack a home directory. Recording the output's common prefix, because the cleanup could delete a running command's files.
 
-**Limits.** Another copy of the operator directory has no record. `replacement-*.json` keeps the new key until the repetition needs it. A partial copy of a directory dataset stays in its validator's directory until the rotation is repeated.
+**Limits.** Another copy of the operator directory has no record. `replacement-*.json` keeps the new key until the repetition needs it. [F1724](F1724-leftovers-of-killed-commands.md) has the rest.
 
 **Test.** `tests/end_to_end/test_staged_keys.py` now kills real processes, and has no expected failure.

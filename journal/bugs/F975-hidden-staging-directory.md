@@ -1,4 +1,4 @@
-# F975: `network init` refuses a task that skips hidden paths (open)
+# F975: `network init` refused a task that skips hidden paths
 
 **Found by** an independent, model-run test of the fix of [F925](F925-staging-directory-keeps-keys.md).
 
@@ -6,6 +6,6 @@
 
 **Cause.** The command loads the validator's copy of the dataset from its hidden staging directory.
 
-**Fix.** None was tried, for lack of time. A visible name is left to try. The task can skip hidden components of the path relative to its dataset instead.
+**Fix.** The directory is `OUTPUT.mirelay-staging-*`, which is not hidden. The hidden ones that release 0.4.0 left are still deleted. An output path that is itself below a hidden directory stays so.
 
-**Test.** `tests/operator/test_staging_path.py`, an expected failure. It shows the path, and not the refusal.
+**Test.** `tests/operator/test_staging_path.py`. It shows the path, and not the refusal.

@@ -33,3 +33,5 @@ Real processes were tested with a clock that goes back, but no real virtual mach
 and in which they must elect a leader. [docs/consensus.md](../../docs/consensus.md#memory-snapshots) lists the other limits. Storing the observed clocks beside the write counter would cover a peer's crash, but not its reboot, and was not built.
 
 **Tests.** `tests/consensus/test_memory_snapshots.py`, with one expected failure, and `tests/end_to_end/test_lost_machines.py`.
+A second expected failure there restores a snapshot of 0.5 s within 0.5 s, which is inside the tolerance of 2 s, and loses a committed entry although no peer restarted. Reading the hypervisor's generation id was not tried.
+Queued messages and a hypervisor that advances the clock have no test.

@@ -4,6 +4,7 @@ import json
 
 from mirelay.contributor.joining import join_by_link
 from mirelay.contributor.state import StateDirectory
+from mirelay.protocol.commands import WithdrawCredits
 from mirelay.protocol.enrollment import Enrollment
 from mirelay.protocol.links import decode_link
 from mirelay.protocol.network import Role
@@ -88,3 +89,13 @@ async def test_other_interval_keeps_the_operators_longer_slot(tmp_path):
             {"pipeline_depth": previous.pipeline_depth + 1}, ""
         )
         assert change.current.slot_ms == previous.turn_timeout_ms
+
+
+async def test_join_is_repeatable_after_a_withdrawal_of_the_whole_balance(start_network, tmp_path):
+    network, directory = await start_network(), StateDirectory(tmp_path / "account")
+    sponsorship = network.operator.create_sponsorship(400, 2, 60)
+    await network.operator.set_enrollment(Enrollment(sponsorship=sponsorship))
+    link = decode_link((await network.client.get_network_page()).link)
+    await join_by_link(directory, link, network.operator.issue_voucher(50))
+    await network.client.submit_request(directory.load_key(), WithdrawCredits(50, ""))
+    assert (await join_by_link(directory, link, None)).account.total_balance == 0

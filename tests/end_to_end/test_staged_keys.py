@@ -55,3 +55,15 @@ async def test_running_command_keeps_its_staging_directory(start_network, tmp_pa
         (staging_directory / "key").touch()
         run_mirelay_json("network", "voucher", 1, "--directory", directory)
     assert (tmp_path / "new/key").exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F1724: the repetition needs the key")
+async def test_killed_replacement_leaves_no_key_in_the_operator_directory(start_network, tmp_path):
+    directory = (await start_network(3)).operator.directory
+    statement = "asyncio.run(replacement.replace_replica(operator, 2, output, {}))"
+    process = await asyncio.create_subprocess_exec(
+        sys.executable, "-c", _PREFIX + statement, directory, tmp_path / "new"
+    )
+    await process.wait()
+    run_mirelay_json("network", "voucher", 1, "--directory", directory)
+    assert not [path for path in directory.glob("replacement-*") if '"seed"' in path.read_text()]

@@ -233,6 +233,8 @@ class CallExecution(Generic[T]):
                 self._selector.record_leader(replica_id)
             return False
         except RequestError as error:
+            if error.code is ErrorCode.STALE_SEQUENCE and len(self._attempts) > len(slower_ids):
+                return False  # A later attempt of this poll has overtaken it, and gets the reply.
             if not error.code.is_retryable and error.code not in self._call.extra_retry_codes:
                 raise
             if error.code is ErrorCode.OVERLOADED:

@@ -5,8 +5,10 @@ import secrets
 from msgspec.structs import replace
 
 from mirelay.client.links import resolve_link
+from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.account import AccountStatus, fetch_account_status, join_network
 from mirelay.contributor.state import StateDirectory
+from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.links import Link
 from mirelay.protocol.vouchers import VoucherToken
 
@@ -16,9 +18,9 @@ async def join_by_link(
 ) -> AccountStatus:
     """Repeating the call is harmless."""
     status = await join_network(directory, await resolve_link(link), voucher)
-    if status.account.total_balance or status.account.turn_ids:
-        return status
     async with directory.create_client() as client:
+        if await _is_registered(client, status.account.account_id):
+            return status
         if (sponsorship := (await client.get_network_page()).enrollment.sponsorship) is None:
             return status
         client.retry_policy.is_contributor = True
@@ -29,3 +31,13 @@ async def join_by_link(
         )
         await client.submit_request(directory.load_key(), request)
     return await fetch_account_status(directory)
+
+
+async def _is_registered(client: NetworkClient, account_id: str) -> bool:
+    try:
+        await client.get_account(account_id)
+    except RequestError as error:
+        if error.code is not ErrorCode.UNKNOWN_ACCOUNT:
+            raise
+        return False
+    return True

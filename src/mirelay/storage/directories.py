@@ -23,14 +23,15 @@ from mirelay.storage.files import (
 PRIVATE_DIRECTORY_MODE = 0o700
 NEW_VOLUME_NAMES = frozenset({"lost+found", "System Volume Information", "$RECYCLE.BIN"})
 
-_STAGING_PREFIX = ".mirelay-staging-"  # A killed command leaves such a directory.
+# Neither prefix is hidden, because a task may skip the files below a hidden directory.
+_STAGING_PREFIX = "mirelay-staging-"  # A killed command leaves such a directory.
+_TEMPORARY_PREFIX = "mirelay-temporary-"
 _RECORD_FILE = "temporary-path-prefix"
-_TEMPORARY_PREFIX = "mirelay-temporary-"  # A task may skip the files below a hidden directory.
 
 
 def require_empty_directory(output_directory: Path) -> None:
     def is_ignored(path: Path) -> bool:
-        return path.name in NEW_VOLUME_NAMES or path.name.startswith(_STAGING_PREFIX)
+        return path.name in NEW_VOLUME_NAMES or _is_staging_path(path, _STAGING_PREFIX)
 
     target = output_directory.resolve()
     if target.exists() and not (target.is_dir() and all(map(is_ignored, target.iterdir()))):
@@ -54,7 +55,7 @@ def stage_directory(
     create_directory(parent := target.parent if is_replaceable else target)
     if not is_replaceable:
         target.chmod(PRIVATE_DIRECTORY_MODE)
-    prefix = f".{target.name}{_STAGING_PREFIX}" if is_replaceable else _STAGING_PREFIX
+    prefix = f"{target.name}.{_STAGING_PREFIX}" if is_replaceable else _STAGING_PREFIX
     with ExitStack() as stack:
         own_prefix = prefix + secrets.token_hex(4)
         if record_directory is not None:
@@ -119,8 +120,13 @@ def create_temporary_directory(parent: Path) -> Iterator[Path]:
 def _remove_staging_directories(own_directory: Path, prefix: str) -> None:
     """Those of killed commands can hold valid keys. A failure must not discard the output."""
     for path in own_directory.parent.iterdir():
-        if path.name.startswith(prefix) and path != own_directory:
+        if _is_staging_path(path, prefix) and path != own_directory:
             shutil.rmtree(path, ignore_errors=True)
+
+
+def _is_staging_path(path: Path, prefix: str) -> bool:
+    """Those that a killed command of release 0.4.0 has left are hidden."""
+    return path.name.startswith((prefix, f".{prefix}"))
 
 
 def _is_replaceable(target: Path) -> bool:

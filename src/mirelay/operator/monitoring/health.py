@@ -178,7 +178,10 @@ def find_ledger_stop(replicas: list[ReplicaHealth]) -> LedgerStop | None:
         item.replica_id for item in statuses if item.has_lost_entries and item.leader_id is None
     ]
     if len(statuses) < majority_count:
-        remedy = "Start the unreachable replicas, or renew their certificates if they expired."
+        remedy = (
+            "Start the unreachable replicas, or renew their certificates if they expired. "
+            "A replica with a full disk exits, and starts again only with free space."
+        )
     elif empty_count == len(replicas):
         remedy = "Every log is empty. Restore a backup, after `mirelay network reissue-keys`."
     elif empty_count >= majority_count and not damaged_ids and len(statuses) == len(replicas):

@@ -16,7 +16,11 @@ from mirelay.protocol.config_files import ConfigError, load_config
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ValidatorConfig
 from mirelay.protocol.types import Message
-from mirelay.storage.directories import create_temporary_directory, record_temporary_paths
+from mirelay.storage.directories import (
+    create_temporary_directory,
+    record_temporary_paths,
+    stage_directory,
+)
 from mirelay.tasks.custom.pinning import load_pinned_task
 from mirelay.tasks.data.example_ids import count_shared_examples
 from mirelay.tasks.task import Dataset, Task
@@ -71,8 +75,7 @@ async def rotate_secret_data(directory: Path, secret_data: Path) -> Rotation:
             used.save_record(secret_data_hash, dataset, is_pending=True)
             paths = [get_rotated_path(path, secret_data_hash) for path in configured_paths]
             for path in paths:
-                with record_temporary_paths(operator.directory, path.with_name(f".{path.name}.")):
-                    copy_private_data(source, path)
+                _copy_dataset(source, path, operator.directory)
             file_name = get_rotated_path(names[0], secret_data_hash).name
             return Rotation(secret_data_hash, file_name, tuple(map(str, paths)))
 
@@ -82,6 +85,16 @@ async def rotate_secret_data(directory: Path, secret_data: Path) -> Rotation:
             await operator.rotate_secret(rotation.secret_data_hash)
     used.confirm_record(rotation.secret_data_hash)
     return rotation
+
+
+def _copy_dataset(source: Path, path: Path, record_directory: Path) -> None:
+    """After a kill, the next command deletes the incomplete copy."""
+    if source.is_dir() and not path.exists():
+        with stage_directory(path, record_directory=record_directory) as staging_directory:
+            copy_private_data(source, staging_directory)
+    else:
+        with record_temporary_paths(record_directory, path.with_name(f".{path.name}.")):
+            copy_private_data(source, path)
 
 
 def _list_validator_configs(directory: Path) -> list[Path]:
