@@ -14,14 +14,19 @@ from tests.validator import test_audits
 chain = test_audits.chain
 
 
-async def is_refused(chain, delta, *, is_author=False, refusal_count=0):
+async def is_refused(chain, delta, *, is_author=False, refusal_count=0, train_reference=None):
     """Ask a validator that has just started."""
     author_id = chain.state.turns[1].account_id
     turn = SimpleNamespace(
-        parent_version=chain.state.head.version, account_id=author_id if is_author else "other"
+        parent_version=chain.state.head.version,
+        parent_hash=chain.state.head.weights_hash,
+        recipe_revision=0,
+        steering_revision=0,
+        account_id=author_id if is_author else "other",
     )
     sources = CopySources(chain, chain, chain, chain.create_recorder())
-    return await sources.is_undone_copy(turn, chain.metric, delta, refusal_count)
+    train_reference = train_reference or chain.draw_delta
+    return await sources.is_undone_copy(turn, chain.metric, delta, refusal_count, train_reference)
 
 
 async def test_deep_revert_keeps_undone_versions(chain):
@@ -50,6 +55,22 @@ async def test_honest_deltas_that_resemble_each_other_raise_the_limit(chain):
     chain.revert_version(3)
     assert not await is_refused(chain, shared_delta + chain.draw_delta())
     assert await is_refused(chain, deltas[4])
+
+
+@pytest.mark.parametrize("gradient_scale", [1.5, 3, 6])
+async def test_honest_sibling_of_an_undone_turn_is_accepted(chain, gradient_scale):
+    """F1960: only the children of the restored parent share its gradient."""
+    gradient = gradient_scale * chain.draw_delta()
+
+    def train_delta():
+        return gradient + chain.draw_delta()
+
+    chain.append_versions(8)
+    chain.append_delta(delta := train_delta())
+    chain.revert_version(9)
+    assert not await is_refused(chain, train_delta(), train_reference=train_delta)
+    assert await is_refused(chain, delta + 0.2 * chain.draw_delta(), train_reference=train_delta)
+    assert await is_refused(chain, train_delta(), train_reference=lambda: None)
 
 
 @pytest.mark.parametrize(

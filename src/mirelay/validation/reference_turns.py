@@ -1,7 +1,9 @@
-"""Trains a challenged turn's parent on secret examples, to show what honest training does to it."""
+"""Trains a turn's parent on secret examples, to show what honest training does to it."""
 
+import logging
 import math
 from collections.abc import Callable, Iterator
+from concurrent.futures import CancelledError
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,10 +15,12 @@ from mirelay.tasks.training.recipe_training import run_recipe_step, start_recipe
 from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.public_limits import GateLimits
 from mirelay.validation.references import find_output_layer
-from mirelay.weights.model_weights import Weights
+from mirelay.weights.model_weights import FloatArray, Weights
 
 _MAX_POOL_SIZE = 1 << 17
 _FIRST_STEP_SHARE = 1 / 4  # Of `step_count`.
+
+_logger = logging.getLogger(__name__)
 
 
 def iterate_reference_versions(
@@ -49,6 +53,34 @@ def iterate_reference_versions(
                 if is_long_enough and metric.compute_delta_norm(parent, child) >= turn_norm:
                     break
                 step_count *= 2
+
+
+def train_reference_delta(
+    runner: ModelRunner,
+    recipe: RecipeSettings,
+    limits: GateLimits,
+    metric: Metric,
+    secret_data: Dataset,
+    parent: Weights,
+    parent_version: int,
+    on_step: Callable[[], None] = lambda: None,
+) -> FloatArray | None:
+    """Return the delta of `step_count` honest steps, or None if the training fails on `parent`."""
+    indices = next(_iterate_collections(recipe, limits, secret_data, (parent, parent)))
+    try:
+        with start_recipe_session(
+            runner, recipe, parent, secret_data, indices, seed=0, metric=metric
+        ) as session:
+            while session.step_count < limits.step_count:
+                on_step()
+                run_recipe_step(session, recipe, parent_version)
+            delta = session.get_live_weights().parameters - parent.parameters
+    except CancelledError:
+        raise
+    except Exception:  # A custom task can raise any type.
+        _logger.exception("The reference turn on version %d failed.", parent_version)
+        return None
+    return delta if np.isfinite(delta).all() else None
 
 
 def _iterate_collections(

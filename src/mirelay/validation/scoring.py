@@ -142,6 +142,8 @@ def measure_turn(
     counts = np.repeat([len(hardest), len(others)], _SAMPLE_SIZE)
     indices = generator.permutation(len(secret_data))[:_SAMPLE_SIZE]
     parent_slopes = measure_slopes(parent, runner.task.compute_losses, indices)
+    # A Euclidean filter keeps the steep directions that all honest deltas share.
+    has_filtered_limit = is_filtered and not metric.is_euclidean
     return Measurement(
         cosine=history.estimate_max_cosine(signature, parent_version),
         span_cosine=span_norm / (float(np.linalg.norm(sketch)) or 1),
@@ -153,7 +155,7 @@ def measure_turn(
         parent_deviation=float(parent_slopes.std()),
         reference_deviation=limits.slope_deviation,
         example_count=gradient.example_count,
-        max_span_cosine=_MAX_FILTERED_SPAN_COSINE if is_filtered else _MAX_SPAN_COSINE,
+        max_span_cosine=_MAX_FILTERED_SPAN_COSINE if has_filtered_limit else _MAX_SPAN_COSINE,
     )
 
 

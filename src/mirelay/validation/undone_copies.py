@@ -16,6 +16,7 @@ from mirelay.weights.model_weights import Array, FloatArray
 _MIN_LIMIT, _MAX_LIMIT = 0.5, 0.9  # Of a cosine. An encoded replay exceeds both.
 _MAX_SINGLE_COSINE = 0.95
 _MEDIAN_FACTOR = 2.5
+_REFERENCE_FACTOR = 2.5  # Of the cotangent of a reference turn's angle.
 _BASELINE_VERSION_COUNT, _MIN_BASELINE_COUNT = 16, 4
 _RIDGE = 0.001
 # Refusals on one parent. From the first count on, only a near replay is refused. The second count
@@ -39,6 +40,9 @@ class _Comparison(NamedTuple):
         """With the part of the span of `foreign` that is orthogonal to the span of `own`."""
         share = self._compute_explained_share([*own, *foreign]) - self._compute_explained_share(own)
         return math.sqrt(max(share, 0))
+
+    def compute_single_cosines(self) -> dict[int, float]:
+        return {version: abs(float(row @ self.direction)) for version, row in self.undone.items()}
 
     def compute_limit(self, versions: Iterable[int]) -> float:
         """The limit follows the cosine of each accepted delta with the span of the others."""
@@ -86,26 +90,52 @@ class UndoneCopyTest:
             for power, direction in sketch.directions.items()
         )
         # A signature stands in for a direction that has been deleted and not yet recomputed.
-        self._cosines = cosines | {
-            version: abs(float(row @ self._whitened.direction))
-            for version, row in self._whitened.undone.items()
-        }
+        self._estimated_cosines = cosines
+        self._reference: tuple[_Comparison, ...] | None = None
+
+    def set_reference(self, history: DeltaHistory, metric: Metric, delta: FloatArray) -> None:
+        """Raise the limits above the cosines of `delta`, an honest turn on the same parent.
+
+        A restored parent has the same gradient as before, so its honest children resemble each
+        other more than consecutive versions do.
+        """
+        sketch = history.create_sketch(metric, delta, (FILTERED_POWER, WHITENED_POWER))
+        self._reference = (
+            self._filtered._replace(direction=sketch.directions[FILTERED_POWER]),
+            self._whitened._replace(direction=sketch.directions[WHITENED_POWER]),
+        )
 
     def is_copy(self, foreign_versions: Collection[int], own_versions: Collection[int]) -> bool:
         """Return whether `foreign_versions` explain the delta, beyond what `own_versions` do."""
         if self._refusal_count >= _MAX_REFUSAL_COUNT:
             return False
-        for comparison, max_limit in (self._filtered, _MAX_LIMIT), (self._whitened, math.inf):
+        views = (self._filtered, _MAX_LIMIT), (self._whitened, math.inf)
+        for index, (comparison, max_limit) in enumerate(views):
             limit = max_limit
             if self._refusal_count < _STALLED_REFUSAL_COUNT:
                 limit = min(limit, comparison.compute_limit([*own_versions, *foreign_versions]))
+            if self._reference:
+                cosine = self._reference[index].compute_cosine(foreign_versions, own_versions)
+                limit = max(limit, _compute_reference_limit(cosine))
             if comparison.compute_cosine(foreign_versions, own_versions) > limit:
                 return True
+        cosines = self._estimated_cosines | self._whitened.compute_single_cosines()
         foreign_cosine, own_cosine = (
-            max((self._cosines[version] for version in versions), default=0)
+            max((cosines[version] for version in versions), default=0)
             for versions in (foreign_versions, own_versions)
         )
-        return foreign_cosine > max(_MAX_SINGLE_COSINE, own_cosine)
+        limit = max(_MAX_SINGLE_COSINE, own_cosine)
+        if self._reference:
+            cosines = self._reference[1].compute_single_cosines()
+            cosine = max((cosines.get(version, 0) for version in foreign_versions), default=0)
+            limit = max(limit, _compute_reference_limit(cosine))
+        return foreign_cosine > limit
+
+
+def _compute_reference_limit(cosine: float) -> float:
+    """Multiply the ratio of the explained part to the residual, so that the limit stays below 1."""
+    explained = _REFERENCE_FACTOR * cosine
+    return explained / math.sqrt(explained**2 + max(1 - cosine**2, 0))
 
 
 def _compute_gram(basis: FloatArray) -> Array:

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import OrderedDict
+from collections.abc import Callable
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.records import Turn
@@ -26,6 +27,7 @@ class CopySources:
         self._samples: OrderedDict[tuple[str | None, str], FloatArray] = OrderedDict()
         self._samples_lock = asyncio.Lock()
         self._authors: dict[int, str | None] = {}  # By version. A restore or an inverse has none.
+        self._reference_deltas: dict[tuple[str, int, int], FloatArray | None] = {}  # The latest.
         self._request_slots = asyncio.Semaphore(_MAX_REQUEST_COUNT)
 
     async def prepare_sources(self, version: int, metric: Metric) -> None:
@@ -49,9 +51,18 @@ class CopySources:
             return [self._samples[key] for key in keys]
 
     async def is_undone_copy(
-        self, turn: Turn, metric: Metric, delta: FloatArray, refusal_count: int
+        self,
+        turn: Turn,
+        metric: Metric,
+        delta: FloatArray,
+        refusal_count: int,
+        train_reference: Callable[[], FloatArray | None],
     ) -> bool:
-        """Return whether `delta` repeats undone turns of other accounts."""
+        """Return whether `delta` repeats undone turns of other accounts.
+
+        `train_reference` returns the delta of an honest turn on the same parent. It runs only if
+        `delta` would otherwise be refused, and once for each parent and terms.
+        """
         if not await self._recorder.record_undone_versions(turn.parent_version, metric):
             return False
         with self._recorder.open_history(metric) as history:
@@ -62,7 +73,17 @@ class CopySources:
         own_versions = [item for item in test.versions if self._authors[item] == turn.account_id]
         turn_versions = {item for item in test.versions if self._authors[item] is not None}
         foreign_versions = sorted(turn_versions.difference(own_versions))
-        return await self._worker.run_function(test.is_copy, foreign_versions, own_versions)
+        worker = self._worker
+        if not await worker.run_function(test.is_copy, foreign_versions, own_versions):
+            return False
+        key = turn.parent_hash, turn.recipe_revision, turn.steering_revision
+        if key not in self._reference_deltas:
+            self._reference_deltas = {key: await worker.run_function(train_reference)}
+        if (reference_delta := self._reference_deltas[key]) is None:
+            return True
+        with self._recorder.open_history(metric) as history:
+            await worker.run_function(test.set_reference, history, metric, reference_delta)
+        return await worker.run_function(test.is_copy, foreign_versions, own_versions)
 
     async def _fetch_author(self, version: int) -> None:
         if version not in self._authors:

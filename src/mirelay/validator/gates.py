@@ -18,6 +18,7 @@ from mirelay.validation.public_checks import (
     check_public_limits,
     measure_delta,
 )
+from mirelay.validation.reference_turns import train_reference_delta
 from mirelay.validation.secret_gradient import SecretGradient
 from mirelay.validation.secret_sample import HashedWeights
 from mirelay.validator.copies import CopySources
@@ -102,7 +103,7 @@ class GateRunner:
             raise InvalidResponseError("The job has no submission.")
         worker, version = self.worker, turn.parent_version
         terms = await self._terms.fetch_terms(turn)
-        _, limits = terms.load_settings(worker.runner.task, version)
+        recipe, limits = terms.load_settings(worker.runner.task, version)
         _, parent = await self._reader.get_weights(version, turn.parent_hash)
         refusal_count = await self._refusals.count_refusals(version)
         self._next_parent = version, refusal_count, parent
@@ -124,11 +125,19 @@ class GateRunner:
                 limits, gradient, *arguments, refusal_count, ancestors
             )
 
+        def train_reference() -> FloatArray | None:
+            runner, dataset = worker.runner, worker.secret_data
+            return train_reference_delta(
+                runner, recipe, limits, terms.metric, dataset, parent, version, runner.start_step
+            )
+
         finding = await worker.run_function(
             check_public_limits, limits, *arguments, ROUNDING_TOLERANCE
         )
         if finding is None:
-            if await self._copies.is_undone_copy(turn, terms.metric, delta.values, refusal_count):
+            if await self._copies.is_undone_copy(
+                turn, terms.metric, delta.values, refusal_count, train_reference
+            ):
                 finding = Finding(ReasonCode.COPIED_DELTA)
             else:
                 ancestors = await self._copies.sample_ancestors(version)

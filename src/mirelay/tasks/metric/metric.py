@@ -60,12 +60,20 @@ class TensorMetric(NamedTuple):
         return float(total.clamp(min=0))
 
 
+_EUCLIDEAN_TENSOR_METRIC = TensorMetric()
+
+
 @dataclass(frozen=True, eq=False)
 class Metric:
     """Every vector has the layout of `Weights.parameters`. Buffers are not measured."""
 
     manifest: Manifest
     tensors: Mapping[str, TensorMetric]
+
+    @property
+    def is_euclidean(self) -> bool:
+        """Whether it comes from `create_euclidean_metric`, and not from a measurement."""
+        return all(item is _EUCLIDEAN_TENSOR_METRIC for item in self.tensors.values())
 
     def multiply_vector(self, vector: FloatArray | Tensor, power: float) -> Tensor:
         """A `power` of 0.5 whitens a delta, -0.5 reverses that, and -1 preconditions a gradient."""
@@ -90,4 +98,4 @@ class Metric:
 
 def create_euclidean_metric(manifest: Manifest) -> Metric:
     """Return the metric of a network whose ledger names no metric blob."""
-    return Metric(manifest, dict.fromkeys(manifest.parameter_slices, TensorMetric()))
+    return Metric(manifest, dict.fromkeys(manifest.parameter_slices, _EUCLIDEAN_TENSOR_METRIC))
