@@ -14,3 +14,7 @@ terms at all.
 
 **Test.** `test_verdict_of_a_cancelled_undo_does_not_answer_a_partial_one` and `test_restore_does_not_answer_an_undo_that_can_no_longer_restore` in
 `tests/ledger/test_undo.py`.
+
+**What failed.** The first version of this fix stopped the chain, as an independent, model-run test of it showed. The leader kept the first job of each id. A second undo of an
+older version, or `activate-rules`, changed the terms but not the id, so every verdict was refused. A job whose terms change is now replaced
+(`tests/scheduling/test_undo_jobs.py`). The simulator had not reported it.

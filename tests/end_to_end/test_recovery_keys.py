@@ -126,9 +126,15 @@ async def test_keys_that_were_never_deployed_are_not_committed(start_network):
         assert {member.generation for member in (await client.get_network()).members} == {0}
 
 
-@pytest.mark.parametrize("is_edited", [False, True])
-async def test_reissued_replica_keeps_its_newest_address(start_network, tmp_path, is_edited):
+@pytest.mark.parametrize(
+    ("is_edited", "has_unused_keys"), [(False, False), (True, False), (False, True)]
+)
+async def test_reissued_replica_keeps_its_newest_address(
+    start_network, tmp_path, is_edited, has_unused_keys
+):
     network = await start_network(3)
+    if has_unused_keys:
+        network.operator.reissue_keys()
     network.cluster.kill_node(Role.REPLICA, 2)
     address = {"host": "127.0.0.9", "port": 7001, "internal_port": 7002}
     await replace_replica(network.operator, 2, tmp_path / "new", address)

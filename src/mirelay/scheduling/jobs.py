@@ -179,11 +179,12 @@ class JobTable:
         return gate_indexes, auditors
 
     def _update_job_states(self, time_ms: int) -> None:
-        previous_states = self._job_states
-        self._job_states = {
-            job.job_id: self._job_states.get(job.job_id) or _JobState(job, time_ms, time_ms)
-            for job in _list_jobs(self._state)
-        }
+        previous_states, self._job_states = self._job_states, {}
+        for job in _list_jobs(self._state):
+            item = previous_states.get(job.job_id)
+            if item is None or item.job.undo != job.undo:  # A verdict must name the current terms.
+                item = _JobState(job, time_ms, time_ms)
+            self._job_states[job.job_id] = item
         for job_id, item in previous_states.items():
             if item.job.kind is JobKind.EVALUATION and job_id not in self._job_states:
                 self._keep_queue_time(item)

@@ -1,5 +1,6 @@
 """Remembers where `network replace` has moved a replica, whose `replica-N/` it leaves unchanged."""
 
+from contextlib import suppress
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -18,7 +19,9 @@ from mirelay.storage.files import write_file_atomically
 class _Move(Message, frozen=True):
     generation: int
     address: ReplicaSpecification
-    retired_address: ReplicaSpecification | None  # In `replica-N/`, so that a later edit wins.
+    # These two were in `replica-N/`, so that a later edit or reissue wins.
+    retired_address: ReplicaSpecification | None = None
+    retired_generation: int | None = None
 
 
 def get_configured_address(config: ReplicaConfig) -> ReplicaSpecification:
@@ -32,12 +35,11 @@ def get_configured_address(config: ReplicaConfig) -> ReplicaSpecification:
 
 def record_address(operator_directory: Path, member: Member, address: ReplicaSpecification) -> None:
     node_directory = operator_directory.absolute().with_name(f"{Role.REPLICA}-{member.index}")
-    try:
-        retired = get_configured_address(load_config(node_directory / CONFIG_FILE, ReplicaConfig))
-    except (OSError, ConfigError):  # It may be only on its machine.
-        retired = None
-    content = msgspec.json.encode(_Move(member.generation, address, retired))
-    write_file_atomically(_get_path(operator_directory, member.index), content)
+    move = _Move(member.generation, address)
+    with suppress(OSError, ConfigError):  # It may be only on its machine.
+        config = load_config(node_directory / CONFIG_FILE, ReplicaConfig)
+        move = _Move(member.generation, address, get_configured_address(config), config.generation)
+    write_file_atomically(_get_path(operator_directory, member.index), msgspec.json.encode(move))
 
 
 def apply_recorded_address(operator_directory: Path, config: ReplicaConfig) -> ReplicaConfig:
@@ -46,7 +48,10 @@ def apply_recorded_address(operator_directory: Path, config: ReplicaConfig) -> R
         return config
     move = msgspec.json.decode(path.read_bytes(), type=_Move)
     is_edited = move.retired_address not in (None, get_configured_address(config))
-    if is_edited or config.generation >= move.generation:
+    is_outdated = (
+        config.generation == move.retired_generation or config.generation < move.generation
+    )
+    if is_edited or not is_outdated:
         return config
     address, peers = move.address, list(config.replicas)
     peers[config.index] = Peer(address.internal_url, move.generation)
