@@ -11,7 +11,7 @@ import numpy as np
 
 from mirelay.contributor.data_stamps import read_data_stamps
 from mirelay.contributor.decision_contents import refresh_selection
-from mirelay.contributor.selections import load_selection, read_decision_stamps
+from mirelay.contributor.selections import load_selection
 from mirelay.contributor.state import StateDirectory
 from mirelay.contributor.submission import SelfCheckError
 from mirelay.protocol.network import TaskSpecification
@@ -42,7 +42,6 @@ class TurnExampleCheck:
     def __init__(self, directory: StateDirectory, task: TaskSpecification, data_path: Path) -> None:
         self._directory, self._task, self._data_path = directory, task, data_path
         self._approval: _Approval | None = None
-        self._loaded: tuple[object, DataSelection] = None, DataSelection()  # With its stamps.
         self._directory_stamps: object = None  # At the last `refresh_selection`.
 
     def refresh_selection(self) -> DataSelection:
@@ -99,9 +98,8 @@ class TurnExampleCheck:
         return stamps
 
     def _read_selection(self) -> DataSelection:
-        if (stamps := read_decision_stamps(self._directory)) != self._loaded[0]:
-            self._loaded = stamps, load_selection(self._directory, self._data_path)
-        return self._loaded[1]
+        """It is not cached, because it also depends on other records' directories and links."""
+        return load_selection(self._directory, self._data_path)
 
     def _is_current(self, approval: _Approval, ids: ExampleIds) -> bool:
         selection = self._read_selection()
