@@ -16,7 +16,13 @@ the archive, and the background pass adds their other [powers](F1710-product-wit
 The original reproduction no longer reaches an audit, because the gate [refuses](F1711-undone-delta-returns.md) its copies. With the original authors as the copiers,
 0.4.0 paid 7 of 8 copies (198 credits, against 194 for the originals), and the fix paid 0 of 8.
 
-**Still open.** While the archive supplies nothing, a validator with an empty disk cannot know those deltas, and can pay somebody who saved one. Waiting would let an outage
-of the archive stop the chain ([F1779](F1779-outage-of-the-archive-stalls-audits.md)). Only sketches that validators share would avoid both.
+**During an outage.** A validator with an empty disk cannot read those deltas, and paid somebody who had saved one. Waiting would let an outage of the archive stop the chain ([F1779](F1779-outage-of-the-archive-stalls-audits.md)).
+So under rules 5, an audit reports `delta_signature`: the signatures of the delta's four powers, under a seed that validators derive from the secret dataset. It is encrypted, because signatures of public deltas
+would reveal the projections. An audit reads the signatures of its unread versions from the ledger, and a near copy scores 0.
 
-**Test.** `tests/validator/test_delta_recorder.py`. `test_unread_delta_is_not_paid_again_during_an_outage` is an expected failure.
+**Cost.** 348 characters in each audit's request and event. An audit takes three more products with the metric, and the first one of an outage takes two requests for each unread version.
+
+**Still open.** During an outage, a validator with an empty disk does not recognize a delta that was audited under rules 4 or before the last `rotate-secret`, nor a sum or a padded copy of unread deltas.
+Their directions would take 131 kB for each version.
+
+**Test.** `tests/validator/test_delta_recorder.py`. `test_unread_delta_without_a_signature_is_not_paid_again_during_an_outage` is an expected failure.

@@ -18,7 +18,7 @@ from mirelay.validation.secret_sample import HashedWeights
 from mirelay.validator.audits import Auditor
 from mirelay.validator.delta_recorder import DeltaRecorder
 from mirelay.validator.lost_versions import LostVersions
-from tests.ledger.driver import OPERATOR, WINDOW_MS, LedgerDriver
+from tests.ledger.driver import OPERATOR, VALIDATORS, WINDOW_MS, LedgerDriver
 
 _PARAMETER_COUNT = 8192
 _EXAMPLE_COUNT = 128
@@ -56,6 +56,7 @@ class RandomChain:
         self._weights = {self.state.head.weights_hash: self.runner.create_initial_weights(0)}
         self.metric = create_euclidean_metric(self.runner.manifest)
         self.path, self.read_versions = directory / "sketches.sqlite", []
+        self.secret_seed = 0
         self.inverted_versions = {}  # By the version that is served as their inverse.
         self.lost_versions, self.archived_count = (), 1
         self.recent, self.failed_versions = SimpleNamespace(size_bytes=1), []
@@ -89,7 +90,7 @@ class RandomChain:
         return function(*arguments, **keywords)
 
     def create_generator(self, *labels):
-        return np.random.default_rng(0)
+        return np.random.default_rng(self.secret_seed)
 
     def create_recorder(self):
         return DeltaRecorder(self, lambda *_: self, LostVersions(self), self.path, seed=0)
@@ -97,7 +98,7 @@ class RandomChain:
     async def start_auditor(self):
         self.recorder = self.create_recorder()
         await self.recorder.record_versions(self.state.head.version, self.metric)
-        return Auditor(self.recorder)
+        return Auditor(self, self.recorder)
 
     def draw_delta(self, slope=0.02):
         delta = self._generator.standard_normal(_PARAMETER_COUNT, np.float32)
@@ -105,12 +106,16 @@ class RandomChain:
         return delta + np.float32(slope - delta.mean())
 
     def append_delta(self, delta):
-        turn = self.state.turns[turn_id := self.driver.complete_turn(self._author)]
+        turn, versions = self._accept_delta(delta)
+        self.driver.report_audit(turn.turn_id, 0)
+        self.driver.advance_time(WINDOW_MS)
+        return turn, versions
+
+    def _accept_delta(self, delta):
+        turn = self.state.turns[self.driver.complete_turn(self._author)]
         parent = self._weights[turn.parent_hash]
         child = dataclasses.replace(parent, parameters=parent.parameters + delta)
         self._weights[turn.submission.weights_hash] = child
-        self.driver.report_audit(turn_id, 0)
-        self.driver.advance_time(WINDOW_MS)
         return turn, (parent, child)
 
     def append_versions(self, count):
@@ -123,7 +128,7 @@ class RandomChain:
         self.driver.send(OPERATOR, commands.RevertVersion(version, ""))
 
     async def score_delta(self, auditor, delta, recipe=None):
-        turn, versions = self.append_delta(delta)
+        turn, versions = self._accept_delta(delta)
         loss = self.runner.task.compute_losses
         gradient = SecretGradient(
             _GRADIENT, np.arange(_EXAMPLE_COUNT), anchor=versions[0], compute_losses=loss
@@ -131,4 +136,6 @@ class RandomChain:
         report = await auditor.audit_turn(
             turn, self, versions, _LIMITS, self.metric, gradient, recipe
         )
+        self.driver.send(VALIDATORS[1], replace(report, score_micros=0))
+        self.driver.advance_time(WINDOW_MS)
         return report.score_micros

@@ -5,10 +5,17 @@ from contextlib import closing
 
 import numpy as np
 import pytest
+import torch
 
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.ledger import lineage
+from mirelay.protocol.commands import ReportAudit
+from mirelay.protocol.errors import ErrorCode
+from mirelay.protocol.types import encode_canonical_json
+from mirelay.tasks.metric.factor import create_diagonal_factor
+from mirelay.tasks.metric.metric import Metric, TensorMetric
 from mirelay.validation.delta_history import WHITENED_POWER, DeltaHistory
+from tests.ledger.driver import VALIDATORS, LedgerDriver, get_refusal_code
 from tests.validator import test_audits
 
 chain = test_audits.chain
@@ -38,10 +45,47 @@ async def test_deltas_are_not_paid_again_after_an_outage_of_the_archive(chain, e
     assert await chain.score_delta(auditor, chain.draw_delta()) > 0
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="F1709: audits do not wait for the archive"
-)
+async def audit_versions_and_lose_disk(chain):
+    """Return the deltas, of which the archive then supplies none."""
+    auditor, deltas = await chain.start_auditor(), [chain.draw_delta() for _ in range(20)]
+    for delta in deltas:
+        await chain.score_delta(auditor, delta)
+    chain.lost_versions, chain.archived_count = range(1, 16), 16
+    chain.path = chain.path.with_name("replacement.sqlite")
+    return deltas
+
+
 async def test_unread_delta_is_not_paid_again_during_an_outage(chain):
+    curvatures = torch.logspace(-2, 2, len(chain.draw_delta()))
+    columns = create_diagonal_factor(curvatures)
+    chain.metric = Metric(chain.runner.manifest, {"weight": TensorMetric(columns=columns)})
+    deltas = await audit_versions_and_lose_disk(chain)
+    auditor = await chain.start_auditor()
+    transformed = chain.metric.multiply_vector(deltas[7], 0.5).numpy()
+    for delta in deltas[10], 0.5 * deltas[0], transformed + np.float32(0.05):
+        assert await chain.score_delta(auditor, delta) == 0
+    assert await chain.score_delta(auditor, chain.draw_delta(0.1)) > 0
+
+
+async def test_signatures_of_another_secret_dataset_do_not_affect_an_honest_score(chain):
+    await audit_versions_and_lose_disk(chain)
+    chain.secret_seed += 1
+    assert await chain.score_delta(await chain.start_auditor(), chain.draw_delta()) > 0
+
+
+def test_rules_4_store_no_signature():
+    driver = LedgerDriver.create_funded(rules_version=4)
+    turn_id = driver.complete_turn()
+    report = ReportAudit(turn_id, driver.hash_turn(turn_id), 0, 1024, "AAAA")
+    assert get_refusal_code(driver.send(VALIDATORS[1], report)) is ErrorCode.MALFORMED_REQUEST
+    driver.report_audit(turn_id)
+    assert b"delta_signature" not in encode_canonical_json(driver.entries[-1])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="F1709: audits of rules 4 have no signature"
+)
+async def test_unread_delta_without_a_signature_is_not_paid_again_during_an_outage(chain):
     deltas = chain.append_versions(40)
     chain.lost_versions, chain.archived_count = range(1, 32), 32
     assert await chain.score_delta(await chain.start_auditor(), deltas[10]) == 0

@@ -15,6 +15,7 @@ from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.steering import Steering
 from mirelay.protocol.types import (
     BlobReference,
+    EncryptedSignature,
     Hash,
     Identifier,
     Message,
@@ -129,6 +130,7 @@ class ReportAudit(_Request, frozen=True, tag="report_audit"):
     subject_hash: Hash
     score_micros: Natural  # See docs/pay.md.
     example_count: Natural = 0  # The secret examples behind the score.
+    delta_signature: EncryptedSignature | msgspec.UnsetType = msgspec.UNSET  # From rules 5 on.
 
 
 class ReportChallenge(_Request, frozen=True, tag="report_challenge"):

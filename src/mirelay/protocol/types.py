@@ -21,6 +21,11 @@ Text = Annotated[str, Meta(max_length=MAX_TEXT_LENGTH)]
 # Without credentials, query or final slash, because it is public and paths are appended to it.
 MIRROR_URL_PATTERN = r"https?://[0-9A-Za-z.:\[\]_-]+(/[0-9A-Za-z._~%-]+)*"
 MirrorUrl = Annotated[str, Meta(pattern=rf"\A{MIRROR_URL_PATTERN}\Z", max_length=MAX_TEXT_LENGTH)]
+# Padded base64 of at most 384 bytes.
+EncryptedSignature = Annotated[
+    str,
+    Meta(pattern=r"\A([0-9A-Za-z+/]{4})*([0-9A-Za-z+/]{2}==|[0-9A-Za-z+/]{3}=)?\Z", max_length=512),
+]
 Natural = Annotated[int, Meta(ge=0, le=MAX_INTEGER)]
 Positive = Annotated[int, Meta(ge=1, le=MAX_INTEGER)]
 Micros = Annotated[int, Meta(ge=-MAX_INTEGER, le=MAX_INTEGER)]

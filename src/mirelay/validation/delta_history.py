@@ -192,8 +192,6 @@ class DeltaHistory:
     def _estimate_cosines(
         self, signature: bytes, parent_version: int, condition: str
     ) -> Iterable[tuple[float, int]]:
-        bits, size = int.from_bytes(signature), len(signature)
-        bit_count = min(_SIGNATURE_BIT_COUNT, len(self._signs))
         rows = self._database.execute(
             "SELECT version, is_undone = 1, CAST(ifnull(signature, '') AS BLOB), checksum "
             f"FROM deltas WHERE {condition} AND version <= ?",
@@ -202,13 +200,20 @@ class DeltaHistory:
         for version, is_undone, data, checksum in rows:
             if checksum != self._compute_checksum(version, data) + bool(is_undone):
                 raise sqlite3.DatabaseError(f"the signature of version {version} is damaged")
-            others = (int.from_bytes(data[start:][:size]) for start in range(0, len(data), size))
-            angles = [math.pi * (bits ^ other).bit_count() / bit_count for other in others]
-            if angles:
-                yield max(abs(math.cos(angle)) for angle in angles), version
+            if data:
+                yield compare_signatures(signature, data, len(self._signs)), version
 
     def _list_versions(self, query: str, parameters: Sequence[int] = ()) -> list[int]:
         return sorted(version for (version,) in self._database.execute(query, parameters))
 
     def _compute_checksum(self, key: int | tuple[int, float], data: bytes) -> int:
         return zlib.crc32(data, zlib.crc32(repr((self._seed, key)).encode()))
+
+
+def compare_signatures(signature: bytes, others: bytes, parameter_count: int) -> float:
+    """Return the largest estimated absolute cosine with one of the concatenated `others`."""
+    bits, size = int.from_bytes(signature), len(signature)
+    angle_per_bit = math.pi / min(_SIGNATURE_BIT_COUNT, parameter_count)
+    values = (int.from_bytes(others[start:][:size]) for start in range(0, len(others), size))
+    cosines = (abs(math.cos(angle_per_bit * (bits ^ value).bit_count())) for value in values)
+    return max(cosines, default=0.0)

@@ -176,7 +176,7 @@ class _Validator:
             RefusalCounter(client),
             HarmSumsFile(gate_worker, self._directory / "harm-sums.npz"),
         )
-        auditor = Auditor(self._recorder)
+        auditor = Auditor(client, self._recorder)
         reviews = JobRunner(client, review_worker, review_reader, terms, gradients, auditor)
         steering_reader = self._create_reader("steering-weights")
         steering = SteeringRunner(client, self._key, self._steering_worker, steering_reader, terms)

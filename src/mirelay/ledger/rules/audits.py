@@ -1,5 +1,7 @@
 """The score of an accepted turn, and the reward that follows from it."""
 
+from msgspec import UNSET
+
 from mirelay.ledger.rules.pay_history import compute_reward
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol import commands, events
@@ -16,6 +18,10 @@ def report_audit(
     require_subject(report.subject_hash, turn)
     if turn.audit is not None:
         raise RequestError(ErrorCode.STATE_CONFLICT, f"Turn {turn.turn_id} is already audited.")
+    if report.delta_signature is not UNSET and state.rules_version < 5:
+        raise RequestError(ErrorCode.MALFORMED_REQUEST, "delta_signature requires rules_version=5.")
     reward = compute_reward(state, turn, report.score_micros)
-    audit = Audit(validator_index, reward, report.score_micros, report.example_count)
+    audit = Audit(
+        validator_index, reward, report.score_micros, report.example_count, report.delta_signature
+    )
     return [events.TurnAudited(turn.turn_id, audit)]
