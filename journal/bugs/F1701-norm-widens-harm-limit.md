@@ -33,7 +33,7 @@ In the first chain, the probes with a gain of 0 raised the loss by 63 to 75%. A 
 **What failed.** A bound of 0.25 deviations refused an honest skewed turn that raised the loss by 19%. A share of the parent's loss alone does not suit a converged classifier, whose short honest
 turns raise a loss of 0.1 by a fifth.
 
-**Cost.** One more refusal in 302 honest turns, and up to 16% more evaluated examples. Long honest turns that double a small loss are now refused, also by a stalled gate.
+**Cost.** One more refusal in 302 honest turns, and up to 16% more evaluated examples. Long honest turns that double a small loss are now refused, until a stalled gate finds that its own reference turn does the same ([F1961](F1961-good-version-stops-chain.md)).
 
 **Not covered.** The bound applies to each turn. On `micro` it is 12 to 17% of the loss, so a weaker form of the attack passes, and consecutive turns add up ([F1491](F1491-harmful-fixed-rate.md)).
 A sample of 64 can miss harm to a few percent of the examples. By reading, a later turn can offset new harm by repairing those.

@@ -9,6 +9,7 @@ from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.evidence import select_evidence_indices
 from mirelay.validation.findings import Finding, ReasonCode
 from mirelay.validation.public_checks import Delta
+from mirelay.validation.reference_turns import ReferenceTurn, train_reference_turn
 from mirelay.validation.secret_checks import SecretChecker
 from mirelay.validation.secret_sample import NonFiniteLossError, SecretSample
 from tests.validation.offline_chain import ClusterTask
@@ -42,9 +43,9 @@ class ScriptedLosses:
     def _create_checker(self, seed):
         return SecretChecker(self, range(EXAMPLE_COUNT), np.random.default_rng(seed))
 
-    def list_findings(self, refusal_count=0):
+    def list_findings(self, refusal_count=0, **options):
         arguments = self.limits, None, self.parent, self.child, self.delta, refusal_count
-        return [self._create_checker(seed).check_child(*arguments) for seed in range(50)]
+        return [self._create_checker(seed).check_child(*arguments, **options) for seed in range(50)]
 
     def list_challenge_codes(self, **options):
         arguments = self.limits, self.parent, self.child, self.delta
@@ -84,6 +85,31 @@ def test_large_standard_error_excuses_no_harm(chain, refusal_count):
 def test_high_rate_of_the_reference_turns_does_not_admit_a_doubled_loss(chain):
     case = ScriptedLosses(chain, PARENT_LOSSES, slope_deviation=5)
     assert None not in case.list_findings()
+
+
+def test_stalled_gate_accepts_the_harm_of_honest_training(chain):
+    """F1961: after an unusually good version, each honest turn multiplies the loss."""
+    case = ScriptedLosses(chain, 2.5 * PARENT_LOSSES, slope_deviation=5)
+    options = {"get_reference": lambda: ReferenceTurn(case.delta.values, 3.5)}
+    assert None not in case.list_findings(1, **options)
+    assert case.list_findings(STALLED_COUNT, **options) == [None] * 50
+    options = {"get_reference": lambda: ReferenceTurn(case.delta.values, 0.1)}
+    assert None not in case.list_findings(STALLED_COUNT, **options)
+
+
+@pytest.mark.parametrize(("reference_harm", "expected"), [(3.5, None), (0.1, ReasonCode.HARM)])
+def test_harm_of_honest_training_does_not_forfeit(chain, reference_harm, expected):
+    case = ScriptedLosses(chain, 5 * PARENT_LOSSES)
+    reference = ReferenceTurn(case.delta.values, reference_harm)
+    assert case.list_challenge_codes(get_reference=lambda: reference) == [expected] * 2
+
+
+def test_reference_turn_measures_harm_on_held_out_examples(chain):
+    limits = replace(chain.limits, step_count=200, max_step_count=200)
+    arguments = chain.runner, chain.recipe, limits, chain.metric, chain.secret_data
+    reference = train_reference_turn(*arguments, chain.head, 12)
+    sample = SecretSample(chain.runner, chain.secret_data, chain.head, np.arange(EXAMPLE_COUNT), 0)
+    assert reference.harm > sample.measure_harms(chain.add_delta(reference.delta)).mean()
 
 
 @pytest.mark.parametrize("norm_ratio", [1, 12])

@@ -8,6 +8,7 @@ import torch
 
 from mirelay.tasks.metric.factor import create_diagonal_factor
 from mirelay.tasks.metric.metric import Metric, TensorMetric
+from mirelay.validation.reference_turns import ReferenceTurn
 from mirelay.validator.copies import CopySources
 from tests.validator import test_audits
 
@@ -19,14 +20,15 @@ async def is_refused(chain, delta, *, is_author=False, refusal_count=0, train_re
     author_id = chain.state.turns[1].account_id
     turn = SimpleNamespace(
         parent_version=chain.state.head.version,
-        parent_hash=chain.state.head.weights_hash,
-        recipe_revision=0,
-        steering_revision=0,
         account_id=author_id if is_author else "other",
     )
     sources = CopySources(chain, chain, chain, chain.create_recorder())
-    train_reference = train_reference or chain.draw_delta
-    return await sources.is_undone_copy(turn, chain.metric, delta, refusal_count, train_reference)
+
+    def get_reference():
+        reference_delta = (train_reference or chain.draw_delta)()
+        return None if reference_delta is None else ReferenceTurn(reference_delta, 0)
+
+    return await sources.is_undone_copy(turn, chain.metric, delta, refusal_count, get_reference)
 
 
 async def test_deep_revert_keeps_undone_versions(chain):

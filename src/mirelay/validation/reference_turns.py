@@ -4,6 +4,7 @@ import logging
 import math
 from collections.abc import Callable, Iterator
 from concurrent.futures import CancelledError
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,12 +16,20 @@ from mirelay.tasks.training.recipe_training import run_recipe_step, start_recipe
 from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.public_limits import GateLimits
 from mirelay.validation.references import find_output_layer
+from mirelay.validation.secret_sample import SecretSample
 from mirelay.weights.model_weights import FloatArray, Weights
 
 _MAX_POOL_SIZE = 1 << 17
 _FIRST_STEP_SHARE = 1 / 4  # Of `step_count`.
+_HELD_OUT_COUNT = 256
 
 _logger = logging.getLogger(__name__)
+
+
+class ReferenceTurn(NamedTuple):
+    delta: FloatArray
+    harm: float
+    """The rise of the mean loss of examples that the turn did not train on."""
 
 
 def iterate_reference_versions(
@@ -55,7 +64,7 @@ def iterate_reference_versions(
                 step_count *= 2
 
 
-def train_reference_delta(
+def train_reference_turn(
     runner: ModelRunner,
     recipe: RecipeSettings,
     limits: GateLimits,
@@ -64,9 +73,11 @@ def train_reference_delta(
     parent: Weights,
     parent_version: int,
     on_step: Callable[[], None] = lambda: None,
-) -> FloatArray | None:
-    """Return the delta of `step_count` honest steps, or None if the training fails on `parent`."""
-    indices = next(_iterate_collections(recipe, limits, secret_data, (parent, parent)))
+) -> ReferenceTurn | None:
+    """Train `step_count` steps with fixed seeds. Return None if that fails on `parent`."""
+    order = np.random.default_rng(0).permutation(len(secret_data))
+    held_out, indices = np.split(order, [_HELD_OUT_COUNT])
+    indices = indices[: limits.step_count * recipe.batch_size]
     try:
         with start_recipe_session(
             runner, recipe, parent, secret_data, indices, seed=0, metric=metric
@@ -74,13 +85,15 @@ def train_reference_delta(
             while session.step_count < limits.step_count:
                 on_step()
                 run_recipe_step(session, recipe, parent_version)
-            delta = session.get_live_weights().parameters - parent.parameters
+            child = session.get_live_weights().copy()
+        harms = SecretSample(runner, secret_data, parent, held_out, 0).measure_harms(child)
     except CancelledError:
         raise
     except Exception:  # A custom task can raise any type.
         _logger.exception("The reference turn on version %d failed.", parent_version)
         return None
-    return delta if np.isfinite(delta).all() else None
+    delta = child.parameters - parent.parameters
+    return ReferenceTurn(delta, float(harms.mean())) if np.isfinite(delta).all() else None
 
 
 def _iterate_collections(

@@ -5,7 +5,7 @@ journal/bounded-gate.md has the measurements behind the constants.
 
 import itertools
 import math
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import numpy as np
 import torch
@@ -19,6 +19,7 @@ from mirelay.validation.group_harm import GroupMonitor
 from mirelay.validation.public_checks import Delta, has_low_confidence, interpolate_weights
 from mirelay.validation.public_limits import GateLimits
 from mirelay.validation.recent_copies import CopyDetector
+from mirelay.validation.reference_turns import ReferenceTurn
 from mirelay.validation.relabelling import PairMonitor
 from mirelay.validation.secret_gradient import SecretGradient
 from mirelay.validation.secret_sample import (
@@ -47,6 +48,9 @@ _MAX_GROUP_UNIT = 2.0
 # The bound on harm, which no submission affects (journal/bugs/F1701-norm-widens-harm-limit.md).
 _MIN_BOUND_SHARE, _MAX_BOUND_SHARE = 0.125, 0.5  # Of the parent's median and mean loss.
 _MAX_WIDENING = 2.0  # After `_MAX_REFUSAL_COUNT` refusals.
+# Of a reference turn's harm (journal/bugs/F1961-good-version-stops-chain.md). The gate's factor
+# grows from 0 with the refusals. A challenge's allows for another validator's rounding.
+_GATE_REFERENCE_FACTOR, _FORFEIT_REFERENCE_FACTOR = 2.0, 5.0
 _FORFEIT_FACTOR = 1.25  # Of the widest bound.
 _FORFEIT_QUANTILE = 0.8  # 64 examples miss the other 20% with a probability below 1e-6.
 _HARM_BOUND_RULES_VERSION, _UNBOUNDED_FORFEIT_FACTOR = 5, 2.5
@@ -116,14 +120,16 @@ class SecretChecker:
         delta: Delta,
         refusal_count: int = 0,
         ancestors: Sequence[FloatArray] = (),
+        get_reference: Callable[[], ReferenceTurn | None] = lambda: None,
     ) -> Finding | None:
         """`child` has passed the public checks. `refusal_count` is that of its earlier siblings.
 
         `ancestors` are `copy_detector`'s samples of up to `COPY_VERSION_COUNT` recent versions.
+        `get_reference` may train, so it is called only if `child` exceeds the bound on harm.
         """
         try:
             return self._check_child(
-                limits, gradient, parent, child, delta, refusal_count, ancestors
+                limits, gradient, parent, child, delta, refusal_count, ancestors, get_reference
             )
         except NonFiniteLossError:
             return Finding(ReasonCode.NON_FINITE_LOSS)
@@ -137,6 +143,7 @@ class SecretChecker:
         *,
         is_confirmation: bool = False,
         rules_version: int = MAX_RULES_VERSION,
+        get_reference: Callable[[], ReferenceTurn | None] = lambda: None,
     ) -> Finding | None:
         """Judge a challenge without evidence. Only `HARM` is a reason for a forfeit.
 
@@ -161,6 +168,8 @@ class SecretChecker:
             margin = 2 * limits.error_factor * deviation / math.sqrt(_EXAMPLE_COUNTS[0])
             limit = max(limit, _UNBOUNDED_FORFEIT_FACTOR * max_harm + margin)
         harms = np.minimum(harms, np.quantile(harms, _FORFEIT_QUANTILE))
+        if compute_z_score(harms, limit) > _CONCLUSIVE_Z_SCORE and (reference := get_reference()):
+            limit = max(limit, _FORFEIT_REFERENCE_FACTOR * reference.harm)
         is_harmful = compute_z_score(harms, limit) > _CONCLUSIVE_Z_SCORE
         return Finding(ReasonCode.HARM) if is_harmful else finding
 
@@ -173,10 +182,21 @@ class SecretChecker:
         delta: Delta,
         refusal_count: int,
         ancestors: Sequence[FloatArray],
+        get_reference: Callable[[], ReferenceTurn | None],
     ) -> Finding | None:
         comparison, factor = self._take_comparison(parent), max(1 + refusal_count, 2) / 2
         samples, bound_samples = itertools.tee(comparison.iterate_harms(child))
         harms = next(samples)
+
+        def check_harm_bound() -> Finding | None:
+            first_samples, second_samples = itertools.tee(bound_samples)
+            finding = _check_harm_bound(limits, comparison, first_samples, refusal_count)
+            share = np.interp(refusal_count, (1, _MAX_REFUSAL_COUNT), (0, _GATE_REFERENCE_FACTOR))
+            if not (finding and share and (reference := get_reference())):
+                return finding
+            min_bound = float(share) * reference.harm
+            return _check_harm_bound(limits, comparison, second_samples, refusal_count, min_bound)
+
         unit, decrease = (
             _compute_harm_unit(limits, delta, harms),
             _measure_decrease(gradient, delta),
@@ -188,7 +208,7 @@ class SecretChecker:
         if compute_z_score(harms, max_harm) > 2 * limits.error_factor:
             return Finding(ReasonCode.HARM, is_near_limit=bool(harms.mean() < 2 * max_harm))
         if is_stalled:
-            return _check_harm_bound(limits, comparison, bound_samples, refusal_count)
+            return check_harm_bound()
         # While the loss falls steeply, consecutive honest deltas are nearly parallel.
         is_helpful = compute_z_score(harms) < -_CONCLUSIVE_Z_SCORE
         if self.copy_detector.is_copy(ancestors, child, math.inf if is_helpful else factor):
@@ -199,7 +219,7 @@ class SecretChecker:
             _is_noise(limits, delta, factor * item) for item in itertools.chain([harms], samples)
         ):
             return Finding(ReasonCode.NO_BENEFIT)
-        if finding := _check_harm_bound(limits, comparison, bound_samples, refusal_count):
+        if finding := check_harm_bound():
             return finding
         group = self._pairs.find_relabelled_class(limits, parent, delta, factor)
         if group is None:
@@ -240,14 +260,20 @@ def _measure_decrease(gradient: SecretGradient | None, delta: Delta) -> float:
 
 
 def _check_harm_bound(
-    limits: GateLimits, comparison: _Comparison, samples: Iterable[Losses], refusal_count: int
+    limits: GateLimits,
+    comparison: _Comparison,
+    samples: Iterable[Losses],
+    refusal_count: int,
+    min_bound: float = 0.0,
 ) -> Finding | None:
     """The child's mean harm must be below the bound. A large standard error excuses nothing."""
     widening = float(np.interp(refusal_count, (1, _MAX_REFUSAL_COUNT), (1, _MAX_WIDENING)))
     for harms in samples:
         parent_losses = comparison.get_parent_losses(len(harms))
         max_bound = _MAX_BOUND_SHARE * float(_select_magnitudes(parent_losses).mean())
-        bound = widening * min(_compute_harm_bound(limits, parent_losses), max_bound)
+        bound = max(
+            widening * min(_compute_harm_bound(limits, parent_losses), max_bound), min_bound
+        )
         if (z_score := compute_z_score(harms, bound)) < _ACCEPTED_Z_SCORE:
             return None
         if z_score > _CONCLUSIVE_Z_SCORE:

@@ -8,6 +8,7 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.records import Turn
 from mirelay.tasks.metric.metric import Metric
 from mirelay.validation.recent_copies import COPY_VERSION_COUNT
+from mirelay.validation.reference_turns import ReferenceTurn
 from mirelay.validation.undone_copies import UndoneCopyTest
 from mirelay.validator.delta_recorder import DeltaRecorder
 from mirelay.validator.versions import VersionReader
@@ -27,7 +28,6 @@ class CopySources:
         self._samples: OrderedDict[tuple[str | None, str], FloatArray] = OrderedDict()
         self._samples_lock = asyncio.Lock()
         self._authors: dict[int, str | None] = {}  # By version. A restore or an inverse has none.
-        self._reference_deltas: dict[tuple[str, int, int], FloatArray | None] = {}  # The latest.
         self._request_slots = asyncio.Semaphore(_MAX_REQUEST_COUNT)
 
     async def prepare_sources(self, version: int, metric: Metric) -> None:
@@ -56,12 +56,11 @@ class CopySources:
         metric: Metric,
         delta: FloatArray,
         refusal_count: int,
-        train_reference: Callable[[], FloatArray | None],
+        get_reference: Callable[[], ReferenceTurn | None],
     ) -> bool:
         """Return whether `delta` repeats undone turns of other accounts.
 
-        `train_reference` returns the delta of an honest turn on the same parent. It runs only if
-        `delta` would otherwise be refused, and once for each parent and terms.
+        `get_reference` may train, so it is called only if `delta` would otherwise be refused.
         """
         if not await self._recorder.record_undone_versions(turn.parent_version, metric):
             return False
@@ -76,13 +75,10 @@ class CopySources:
         worker = self._worker
         if not await worker.run_function(test.is_copy, foreign_versions, own_versions):
             return False
-        key = turn.parent_hash, turn.recipe_revision, turn.steering_revision
-        if key not in self._reference_deltas:
-            self._reference_deltas = {key: await worker.run_function(train_reference)}
-        if (reference_delta := self._reference_deltas[key]) is None:
+        if (reference := await worker.run_function(get_reference)) is None:
             return True
         with self._recorder.open_history(metric) as history:
-            await worker.run_function(test.set_reference, history, metric, reference_delta)
+            await worker.run_function(test.set_reference, history, metric, reference.delta)
         return await worker.run_function(test.is_copy, foreign_versions, own_versions)
 
     async def _fetch_author(self, version: int) -> None:

@@ -18,7 +18,7 @@ from mirelay.validation.public_checks import (
     check_public_limits,
     measure_delta,
 )
-from mirelay.validation.reference_turns import train_reference_delta
+from mirelay.validation.reference_turns import ReferenceTurn
 from mirelay.validation.secret_gradient import SecretGradient
 from mirelay.validation.secret_sample import HashedWeights
 from mirelay.validator.copies import CopySources
@@ -58,6 +58,7 @@ class GateRunner:
         # Both begin with the parent's version and the number of its refused children.
         self._next_parent: tuple[int, int, Weights] | None = None
         self._prepared_seed: tuple[int, int] | None = None
+        self._references: dict[tuple[object, ...], ReferenceTurn | None] = {}  # Only the latest.
 
     async def prepare_worker(self, version: int, head: Weights) -> None:
         """Select the backend and run the slow first batch, so that no gate waits for them."""
@@ -103,7 +104,7 @@ class GateRunner:
             raise InvalidResponseError("The job has no submission.")
         worker, version = self.worker, turn.parent_version
         terms = await self._terms.fetch_terms(turn)
-        recipe, limits = terms.load_settings(worker.runner.task, version)
+        _, limits = terms.load_settings(worker.runner.task, version)
         _, parent = await self._reader.get_weights(version, turn.parent_hash)
         refusal_count = await self._refusals.count_refusals(version)
         self._next_parent = version, refusal_count, parent
@@ -115,6 +116,14 @@ class GateRunner:
         delta = await worker.run_function(measure_delta, terms.metric, parent, child.weights)
         arguments = parent, child.weights, delta
 
+        def get_reference() -> ReferenceTurn | None:
+            revisions = turn.recipe_revision, turn.steering_revision
+            if (
+                key := (turn.parent_hash, worker.secret_data_hash, *revisions)
+            ) not in self._references:
+                self._references = {key: terms.train_reference_turn(worker, version, parent)}
+            return self._references[key]
+
         def check_child(
             gradient: SecretGradient | None, ancestors: list[FloatArray]
         ) -> Finding | None:
@@ -122,13 +131,7 @@ class GateRunner:
             self._harm_sums.load_sums()
             worker.seed_checker("child", child.weights_hash)
             return worker.checker.check_child(
-                limits, gradient, *arguments, refusal_count, ancestors
-            )
-
-        def train_reference() -> FloatArray | None:
-            runner, dataset = worker.runner, worker.secret_data
-            return train_reference_delta(
-                runner, recipe, limits, terms.metric, dataset, parent, version, runner.start_step
+                limits, gradient, *arguments, refusal_count, ancestors, get_reference
             )
 
         finding = await worker.run_function(
@@ -136,7 +139,7 @@ class GateRunner:
         )
         if finding is None:
             if await self._copies.is_undone_copy(
-                turn, terms.metric, delta.values, refusal_count, train_reference
+                turn, terms.metric, delta.values, refusal_count, get_reference
             ):
                 finding = Finding(ReasonCode.COPIED_DELTA)
             else:

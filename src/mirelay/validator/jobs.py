@@ -5,6 +5,7 @@ of the validator itself, such as a missing blob or a full disk, is raised instea
 """
 
 import logging
+from functools import partial
 
 from mirelay.client.errors import InvalidResponseError
 from mirelay.client.network_client import NetworkClient
@@ -132,6 +133,9 @@ class JobRunner:
                 delta,
                 is_confirmation=job.kind is JobKind.CONFIRMATION,
                 rules_version=turn.rules_version,
+                get_reference=partial(
+                    terms.train_reference_turn, worker, turn.parent_version, parent
+                ),
             )
             reason = convert_finding(worker.runner.task, finding)
             result = reason is not None, reason or Reason("no_harm")

@@ -17,8 +17,11 @@ from mirelay.tasks.metric.metric import Metric, create_euclidean_metric
 from mirelay.tasks.task import Task
 from mirelay.tasks.training.recipe import RecipeSettings
 from mirelay.validation.public_limits import GateLimits, adapt_limits
+from mirelay.validation.reference_turns import ReferenceTurn, train_reference_turn
 from mirelay.validation.turn_settings import load_turn_settings
+from mirelay.validator.worker import Worker
 from mirelay.weights.manifest import Manifest
+from mirelay.weights.model_weights import Weights
 
 _MAX_METRIC_COUNT = 3
 
@@ -31,6 +34,15 @@ class Terms(NamedTuple):
     def load_settings(self, task: Task, parent_version: int) -> tuple[RecipeSettings, GateLimits]:
         recipe, limits = load_turn_settings(task, self.record, self.steering)
         return recipe, adapt_limits(limits, recipe, parent_version)
+
+    def train_reference_turn(
+        self, worker: Worker, parent_version: int, parent: Weights
+    ) -> ReferenceTurn | None:
+        """Call it in the thread of `worker`."""
+        runner = worker.runner
+        recipe, limits = self.load_settings(runner.task, parent_version)
+        arguments = runner, recipe, limits, self.metric, worker.secret_data
+        return train_reference_turn(*arguments, parent, parent_version, runner.start_step)
 
 
 class TermsReader:
