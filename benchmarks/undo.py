@@ -57,11 +57,6 @@ def train_bad_turn(relay, attack):
     return weights
 
 
-def append_version(chain, weights):
-    chain.versions.append(weights)
-    chain.head_version += 1
-
-
 def iterate_versions(relay, attack, last_version):
     """Yield the versions after the head. Each turn has a random subset of a collection."""
     chain, collections = relay.chain, relay.workload.collections
@@ -71,7 +66,7 @@ def iterate_versions(relay, attack, last_version):
         if version == BAD_VERSION:
             bits, head = chain.parameters.bits_per_parameter, chain.versions[-1]
             trained = train_bad_turn(relay, attack)
-            append_version(chain, encode_turn(head, _HASH, 1, trained, bits)[1])
+            chain.append_version(encode_turn(head, _HASH, 1, trained, bits)[1])
         while chain.head_version < version:
             dataset, seed = collections[next(order)], int(generator.integers(1 << 31))
             indices = select_examples(chain, dataset, generator)
@@ -121,7 +116,7 @@ def iterate_models(relay, attack, lineage, parent, child, is_last):
         yield fields | {"model": "inverse"}, inverse.weights
         yield fields | {"model": "export with inverse"}, export
         if min_percent and is_last and attack.endswith("backdoor"):
-            append_version(chain := relay.chain, inverse.weights)
+            (chain := relay.chain).append_version(inverse.weights)
             later = iterate_versions(relay, attack, chain.head_version + RECOVERY_VERSION_COUNT)
             versions = [*lineage, (successor, inverse.weights), *later]
             count = chain.recipe.count_export_versions(chain.head_version)

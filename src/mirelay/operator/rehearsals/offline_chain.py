@@ -140,6 +140,15 @@ class OfflineChain:
             result = self._accept_child(child, result, is_probe)
         return result._replace(validation_s=time.process_time() - start_s)
 
+    def append_version(self, child: Weights) -> None:
+        """Make `child` the head, without a check."""
+        delta = child.parameters - self.versions[-1].parameters
+        self.versions = [*self.versions, child][-self._kept_count :]
+        self.head_version, self._refusal_count = self.head_version + 1, 0
+        self._samples.append(self._checker.copy_detector.sample_weights(child))
+        self._history.add_version(self.head_version)
+        self._history.add_sketch(self.head_version, self._history.create_sketch(self.metric, delta))
+
     def _encode_child(self, child: Weights) -> tuple[Weights, Delta, Finding | None]:
         """Apply the codec and the stock client's self-check."""
         parent, limits, bits = self.versions[-1], self.limits, self.parameters.bits_per_parameter
@@ -171,14 +180,8 @@ class OfflineChain:
             self.parameters.max_reward, score_micros
         )
         if not is_probe:
-            delta = child.parameters - self.versions[-1].parameters
-            self.versions = [*self.versions, child][-self._kept_count :]
-            self.head_version, self._refusal_count = self.head_version + 1, 0
+            self.append_version(child)
             self._scores_micros.append(score_micros)
-            self._samples.append(self._checker.copy_detector.sample_weights(child))
-            history = self._history
-            history.add_version(self.head_version)
-            history.add_sketch(self.head_version, history.create_sketch(self.metric, delta))
             self._run_periodic_jobs()
         return result._replace(credits=reward, score_micros=score_micros)
 
