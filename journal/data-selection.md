@@ -14,11 +14,11 @@ revokes the content. It runs before every load, so it also completes the decisio
 |---|---|
 | Photo | The hashes of its image data and thumbnail, and its 8 × 8 signature |
 | Conversation or text for `chat` | The examples' hashes, and a hash of each prefix of its messages or lines |
-| Recording | The hash of its samples |
-| File for `next-byte` | The hash of the file |
+| Recording | The hash of its samples, and [one of its name and length](bugs/F1915-converted-recording.md) |
+| Text file | The hashes of [64 passages](bugs/F1916-branch-escapes-exclusion.md) |
 
-A conversation matches if it continues or begins an excluded one. Matching by the first exchange would also cover branches, but would exclude every
-conversation with the same greeting. `--exclude` of a directory of duplicates now excludes the originals. That is the price of covering a Takeout's albums.
+A conversation matches if it continues or begins an excluded one, or shares more than a greeting with it.
+`--exclude` of a directory of duplicates now excludes the originals. That is the price of covering a Takeout's albums.
 
 ## Other paths
 

@@ -35,7 +35,6 @@ from mirelay.tasks.data.selection import (
     Exclusion,
     Label,
     RelatedSelection,
-    compute_content_id,
     create_label,
     matches_any_pattern,
 )
@@ -52,6 +51,7 @@ from mirelay.tasks.photos.scanning import PhotoFile, format_stamp, scan_director
 from mirelay.tasks.photos.similarity import compute_signature
 from mirelay.tasks.sequences.options import SEQUENCE_SUFFIXES
 from mirelay.tasks.task import parse_options
+from mirelay.tasks.text.edited_copies import list_passage_ids
 from mirelay.tasks.text.files import MAX_TEXT_BYTES, TEXT_SUFFIXES
 from mirelay.weights.parallel import get_core_count
 
@@ -109,7 +109,7 @@ def read_contents(task: TaskSpecification, root: Path, files: Sequence[PhotoFile
                 ids |= reader.read_content_ids(path)
             elif path.suffix.lower() in TEXT_SUFFIXES:
                 with path.open("rb") as stream:
-                    ids.add(compute_content_id(b"file", stream.read(MAX_TEXT_BYTES)))
+                    ids |= list_passage_ids(stream.read(MAX_TEXT_BYTES))
             readable_files.append(file)
     return Exclusion(b"", frozenset(ids), file_keys=frozenset(map(_get_file_key, readable_files)))
 

@@ -16,6 +16,10 @@ _ROLES = {
 }
 _PROMPT_KEYS = ("instruction", "prompt", "question", "context", "input")
 _REPLY_KEYS = ("completion", "output", "response", "answer")
+_SYSTEM_KEYS = ("system", "system_prompt", "system_message")
+_END_TOKEN = re.compile(r"\s*(?:</s>|<\|\w+\|>)$")
+# One space only separates a completion from its prompt.
+_INDENTATION = re.compile(r"(?:[ \t]*\n)*+( *\t[ \t]*+| {4,}+| {2,}+(?=.*\n\s*\S))\S")
 _ZERO = re.compile(r"[+-]?(0+[.,]?0*|\.0+)(e[+-]?\d+)?|false", re.IGNORECASE)
 
 
@@ -27,7 +31,7 @@ class Message(NamedTuple):
 
 def parse_conversation(record: Mapping[str, Any]) -> list[Message] | None:
     """Return the messages up to the last reply that is trained, or None for another schema."""
-    if is_format_at_least(TextFormat.PROSE) and _is_exempt(record):
+    if (is_current := is_format_at_least(TextFormat.PROSE)) and _is_exempt(record):
         raise UnusableError("its weight is 0")
     if get_first_value(record, "tools", "functions"):
         raise UnusableError("uses tools, which are not supported")
@@ -36,9 +40,12 @@ def parse_conversation(record: Mapping[str, Any]) -> list[Message] | None:
         return None
     if not isinstance(items, list):
         raise UnusableError("its messages are not a list")
+    if is_current and str(record.get("label")).strip().lower() == "false":
+        raise UnusableError("its label is false, which marks an undesirable reply")
     messages = list(map(_parse_message, items))
-    if "system" in record and all(item.role != "system" for item in messages):
-        messages.insert(0, Message("system", parse_content(record["system"]), False))
+    system = get_first_value(record, *_SYSTEM_KEYS[: None if is_current else 1])
+    if system is not None and all(item.role != "system" for item in messages):
+        messages.insert(0, Message("system", parse_content(system), False))
     messages = [item for item in messages if item.content or item.role != "system"]
     while messages and not messages[-1].is_target:
         messages.pop()
@@ -49,7 +56,7 @@ def parse_conversation(record: Mapping[str, Any]) -> list[Message] | None:
     return messages
 
 
-def parse_content(content: Any) -> str:
+def parse_content(content: Any, keeps_indentation: bool = False) -> str:
     if isinstance(content, list):
         parts: list[Any] = [
             item.get("text") if isinstance(item, dict) else item for item in content
@@ -57,7 +64,9 @@ def parse_content(content: Any) -> str:
         content = "".join(parts) if all(isinstance(part, str) for part in parts) else None
     if not isinstance(content, str):
         raise UnusableError("has a message that is not text")
-    return unicodedata.normalize("NFC", content).replace("\r\n", "\n").strip()
+    text = unicodedata.normalize("NFC", content).replace("\r\n", "\n")
+    match = _INDENTATION.match(text) if keeps_indentation else None
+    return (match[1] if match else "") + text.strip()
 
 
 def list_separator_keys(roles: Sequence[str]) -> list[str]:
@@ -87,12 +96,40 @@ def _is_exempt(fields: Mapping[str, Any]) -> bool:
 
 
 def _convert_prompt_record(record: Mapping[str, Any]) -> list[Any] | None:
-    prompts = [record[key] for key in _PROMPT_KEYS if key in record]
+    prompts = {key: record[key] for key in _PROMPT_KEYS if key in record}
     if not prompts or (reply := get_first_value(record, *_REPLY_KEYS)) is None:
         return None
-    if isinstance(prompts[0], list) and isinstance(reply, list):
-        return prompts[0] + reply
-    prompt = "\n\n".join(filter(None, map(parse_content, prompts)))
+    is_current = is_format_at_least(TextFormat.PROSE)
+    history = _convert_history(record.get("history")) if is_current else []
+    if isinstance(first := next(iter(prompts.values())), list) and isinstance(reply, list):
+        return history + first + reply
+    texts = {key: parse_content(value) for key, value in prompts.items()}
+    parts = _remove_repeated_parts(texts, parse_content(reply)) if is_current else texts.values()
+    return history + _create_exchange("\n\n".join(filter(None, parts)), reply)
+
+
+def _remove_repeated_parts(texts: Mapping[str, str], reply: str) -> list[str]:
+    """Beside `instruction` or `question`, `prompt` can be a formatted copy, even of the reply."""
+    prompt, question = texts.get("prompt", ""), get_first_value(texts, "instruction", "question")
+    if not question or question not in prompt:
+        return list(texts.values())
+    if _END_TOKEN.sub("", prompt.partition(question)[2]).endswith(reply):
+        return [text for key, text in texts.items() if key != "prompt"]
+    return [text for key, text in texts.items() if key == "prompt" or text not in prompt]
+
+
+def _convert_history(history: Any) -> list[Any]:
+    """It has messages, or pairs of a prompt and a reply."""
+    if not isinstance(items := history or [], list):
+        raise UnusableError("its history is not a list")
+    messages = []
+    for item in items:
+        is_pair = isinstance(item, list) and len(item) == 2
+        messages += _create_exchange(*item) if is_pair else [item]
+    return messages
+
+
+def _create_exchange(prompt: Any, reply: Any) -> list[Any]:
     return [{"role": "user", "content": prompt}, {"role": "assistant", "content": reply}]
 
 
@@ -103,4 +140,6 @@ def _parse_message(item: Any) -> Message:
     if not (role := _ROLES.get(str(get_first_value(fields, "role", "from")).strip().lower())):
         raise UnusableError("has a role other than system, user and assistant")
     is_target = role == "assistant" and not _is_exempt(fields)
-    return Message(role, parse_content(get_first_value(fields, "content", "value")), is_target)
+    keeps_indentation = role == "assistant" and is_format_at_least(TextFormat.PROSE)
+    content = parse_content(get_first_value(fields, "content", "value"), keeps_indentation)
+    return Message(role, content, is_target)

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -27,6 +28,7 @@ from mirelay.tasks.sequences.examples import (
 )
 from mirelay.tasks.sequences.options import CHAT_SUFFIXES, ChatOptions
 from mirelay.tasks.sequences.processor import read_chat_template
+from mirelay.tasks.text.edited_copies import is_excluded_text, list_passage_ids
 from mirelay.tasks.text.formats import TextFormat, is_format_at_least, use_text_format
 from mirelay.tasks.text.personal_data import (
     PARAGRAPH_SKIP_REASON,
@@ -37,6 +39,8 @@ from mirelay.tasks.text.personal_data import (
 
 _TEXT_EXAMPLE_LENGTH = 128  # The 100 examples of a turn then need about 10,000 words.
 _MAX_KEPT_CONVERSATION_COUNT = 64
+# In characters: of a user's messages, and of all. A greeting and its reply are shorter.
+_MIN_IDENTIFYING_PROMPT_LENGTH, _MIN_IDENTIFYING_LENGTH = 32, 256
 # A template splits a message at such a tag, as in `content.split('</think>')`, or tests for it.
 _TEMPLATE_TAG = re.compile(
     r"""(?:split|with)\(\s*["'](</[\w|]+>)["']|["'](</[\w|]+>)["']\s+(?:not\s+)?in\b"""
@@ -58,6 +62,9 @@ class ChatReader(ExampleReader):
         for path in paths:
             with self._skip_if_unusable(path):
                 if not has_json_records(path, text := read_text(path)):
+                    self.content_ids[self._get_location()] |= list_passage_ids(text.encode())
+                    if is_excluded_text(text.encode()):
+                        raise UnusableError(SkipReason.REVIEWED)
                     self._add_text(parse_content(text))
                     continue
                 for line_number, record in iterate_json_records(text):
@@ -66,7 +73,7 @@ class ChatReader(ExampleReader):
 
     def _add_record(self, record: Mapping[str, Any]) -> None:
         if (messages := parse_conversation(record)) is not None:
-            self._add_conversation(messages)
+            self._add_conversation(messages, record)
         elif "text" in record:
             self._add_text(parse_content(record["text"]))
         else:
@@ -75,14 +82,32 @@ class ChatReader(ExampleReader):
                 "output, nor text"
             )
 
-    def _add_conversation(self, messages: Sequence[Message]) -> None:
+    def _add_conversation(self, messages: Sequence[Message], record: Mapping[str, Any]) -> None:
         self._check_text("\n".join(message.content for message in messages))
         if any(has_personal_data(message.content) for message in messages):
             raise UnusableError(f"may contain {PERSONAL_DATA}")
-        self._check_exclusion([item.content for item in messages if item.role != "system"])
+        dialogue = [item for item in messages if item.role != "system"]
+        contents = [item.content.strip() for item in dialogue]
+        self._check_exclusion(contents, _count_identifying_messages(dialogue))
         for tag in self._template_tags if is_format_at_least(TextFormat.PROSE) else ():
             if any(tag in message.content for message in messages):
                 raise UnusableError(f"contains {tag}, which the model's chat template rewrites")
+        example, is_cut = self._encode_conversation(messages)
+        alias = None
+        with suppress(UnusableError), use_text_format(TextFormat.CREDENTIALS):
+            if (earlier := parse_conversation(record)) and earlier != messages:
+                alias, _ = self._encode_conversation(earlier)
+        if not self._add_example(example, alias):
+            raise UnusableError("a copy of another conversation")
+        if len(self.first_conversations) < _MAX_KEPT_CONVERSATION_COUNT:
+            # Many templates trim a message, but their models can still learn to indent a reply.
+            trimmed = [item._replace(content=item.content.strip()) for item in messages]
+            self.first_conversations.append(trimmed)
+        if is_cut:
+            raise UnusableError(f"only the part after the first {self._options.max_length} tokens")
+
+    def _encode_conversation(self, messages: Sequence[Message]) -> tuple[Example, bool]:
+        """Also return whether `max_length` has removed a part of a reply."""
         text, spans = format_conversation(messages, self._options.separators)
         # Tokenization depends on context, so the whole text is encoded at once.
         encoding = self._tokenizer.encode(text, add_special_tokens=False)
@@ -99,12 +124,7 @@ class ChatReader(ExampleReader):
             raise UnusableError(f"has no reply in its first {max_length} tokens")
         length = np.flatnonzero(is_target[:max_length])[-1] + 1
         tokens = np.array(encoding.ids[:length], np.int32)
-        if not self._add_example(Example(tokens, is_target[:length].copy())):
-            raise UnusableError("a copy of another conversation")
-        if len(self.first_conversations) < _MAX_KEPT_CONVERSATION_COUNT:
-            self.first_conversations.append(list(messages))
-        if is_target[length:].any():
-            raise UnusableError(f"only the part after the first {max_length} tokens")
+        return Example(tokens, is_target[:length].copy()), bool(is_target[length:].any())
 
     def _add_text(self, text: str) -> None:
         if not text:
@@ -129,3 +149,14 @@ class ChatReader(ExampleReader):
         # Neighbors share one token, because the first token of an example is not a target.
         parts = (tokens[start : start + length] for start in range(0, len(tokens) - 1, length - 1))
         return [Example(part, np.arange(len(part)) > 0) for part in parts]
+
+
+def _count_identifying_messages(messages: Sequence[Message]) -> int | None:
+    """Return how many first messages only the branches of this conversation are likely to have."""
+    prompt_length = length = 0
+    for count, message in enumerate(messages, 1):
+        length += len(message.content)
+        prompt_length += len(message.content) if message.role == "user" else 0
+        if prompt_length >= _MIN_IDENTIFYING_PROMPT_LENGTH or length >= _MIN_IDENTIFYING_LENGTH:
+            return count
+    return None

@@ -1,13 +1,16 @@
 """Recognizes the examples of `chat` and `speech` that repeat used ones (journal/used-text.md)."""
 
+import os
 from collections.abc import Callable, Sequence
 from itertools import compress
+from pathlib import PurePath
 
 import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from mirelay.tasks.sequences.examples import Example
+from mirelay.tasks.sequences.examples import Example, FileExample
+from mirelay.tasks.sequences.name_ids import compute_name_ids
 from mirelay.tasks.task import Indices
 from mirelay.tasks.text.passages import (
     PassageIndex,
@@ -23,8 +26,9 @@ _WINDOW_LENGTH = 64  # A shorter reply or passage can recur by chance.
 class SequenceComparison:
     """A `ComparableDataset` of `examples`, which are in the order of their files.
 
-    A recording repeats one with the same audio. A conversation repeats one that it continues, or
-    whose long reply it has. Plain text repeats any example that it overlaps.
+    A recording repeats one with the same audio, or whose name, length and transcript it has in
+    another format. A conversation repeats one that it continues, or whose long reply it has.
+    Plain text repeats any example that it overlaps.
     """
 
     def __init__(
@@ -38,10 +42,17 @@ class SequenceComparison:
         part_indices: list[int] = []
         is_text = np.array([_is_plain_text(example) for example in examples])
         for position in np.flatnonzero(~is_text).tolist():
-            own_hashes, prefix_hashes = self._hash_record(examples[position])
+            own_hashes, prefix_hashes = self._hash_record(example := examples[position])
+            searched_hashes = own_hashes + prefix_hashes
+            if isinstance(example, FileExample) and len(example.samples):
+                text = normalize_passage(self._decode_text(example.tokens))
+                path = PurePath(os.fsdecode(example.path))
+                own_id, other_ids = compute_name_ids(path, len(example.samples), text)
+                own_hashes.append(int.from_bytes(own_id, "little"))
+                searched_hashes += (int.from_bytes(item, "little") for item in other_ids)
             self._hashes[indices[position]] = np.resize(np.array(own_hashes, "u8"), _HASH_COUNT)
-            part_hashes += own_hashes + prefix_hashes
-            part_indices += [indices[position]] * (len(own_hashes) + len(prefix_hashes))
+            part_hashes += searched_hashes
+            part_indices += [indices[position]] * len(searched_hashes)
         self._part_hashes = np.array(part_hashes, np.uint64)
         self._part_indices = np.array(part_indices, np.int64)
         # An example's first token is the last one of the previous example.

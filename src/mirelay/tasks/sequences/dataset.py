@@ -11,7 +11,7 @@ from torch.nn.utils.rnn import pad_sequence
 
 from mirelay.tasks.data.packs import read_pack_tensors
 from mirelay.tasks.sequences.comparison import SequenceComparison
-from mirelay.tasks.sequences.examples import Example
+from mirelay.tasks.sequences.examples import Example, FileExample
 from mirelay.tasks.task import Batch, ExampleIds, Indices
 
 _PACK_METADATA = {"mirelay_sequences_format_version": "1"}
@@ -27,6 +27,13 @@ class SequenceDataset:
         indices = {digest: index for index, digest in enumerate(hashes)}
         self._file_order = np.array([indices[digest] for digest in examples_by_hash], np.int64)
         self._decode = decode
+        pairs = (
+            alias[:8] + digest[:8]
+            for digest, example in examples_by_hash.items()
+            if isinstance(example, FileExample)
+            for alias in example.aliases
+        )
+        self._aliases = np.frombuffer(b"".join(pairs), "<u8").reshape(-1, 2)
         self._fingerprint = blake3(b"".join(hashes)).hexdigest()
         self._ids = np.frombuffer(b"".join(digest[:8] for digest in hashes), "<u8")
 
@@ -46,6 +53,9 @@ class SequenceDataset:
 
     def get_example_ids(self) -> ExampleIds:
         return self._ids
+
+    def get_example_aliases(self) -> tuple[ExampleIds, ExampleIds]:
+        return self._aliases[:, 0], self._aliases[:, 1]
 
     def create_comparison(self) -> SequenceComparison:
         examples = [self._examples[index] for index in self._file_order]

@@ -48,6 +48,13 @@ class Example(NamedTuple):
             yield Example(self.tokens[:length], self.is_target[:length]).compute_hash()
 
 
+class FileExample(Example):
+    """An example with what a pack does not keep."""
+
+    path: bytes
+    aliases: tuple[bytes, ...] = ()  # The hashes of its item, and of copies, in an earlier format.
+
+
 class UnusableError(Exception):
     """A file or record gives no example. The message is the reason, and quotes no content."""
 
@@ -58,7 +65,7 @@ class ExampleReader(ABC):
     suffixes: tuple[str, ...]
 
     def __init__(self, processor_file: str) -> None:
-        self.examples: dict[bytes, Example] = {}
+        self.examples: dict[bytes, FileExample] = {}
         self.skipped_items: list[SkippedPath] = []
         self.locations: dict[bytes, tuple[bytes, int]] = {}  # Each example's path and line number.
         # By path and line number: what an exclusion of that item stores. Copies have an entry too.
@@ -129,13 +136,17 @@ class ExampleReader(ABC):
         path, line_number = self._location
         return os.fsencode(path.relative_to(self._root).as_posix()), line_number
 
-    def _check_exclusion(self, parts: Sequence[str]) -> None:
-        """Refuse an item whose messages or lines continue, or begin, an excluded item's."""
+    def _check_exclusion(self, parts: Sequence[str], shared_count: int | None = None) -> None:
+        """Refuse an item whose messages or lines continue, or begin, an excluded item's.
+
+        It is also refused if the two items share their first `shared_count` parts.
+        """
         hasher = blake3()
         prefixes = [hasher.update(part.encode() + b"\0").digest() for part in parts]
+        shared_prefixes = prefixes[shared_count - 1 : shared_count] if shared_count else []
         self.content_ids[self._get_location()].update(
             (compute_content_id(b"prefix", item) for item in prefixes),
-            (compute_content_id(b"whole", item) for item in prefixes[-1:]),
+            (compute_content_id(b"whole", item) for item in prefixes[-1:] + shared_prefixes),
         )
         if (excluded_ids := get_active_review().excluded_ids) and (
             any(compute_content_id(b"whole", item) in excluded_ids for item in prefixes)
@@ -143,21 +154,25 @@ class ExampleReader(ABC):
         ):
             raise UnusableError(SkipReason.REVIEWED)
 
-    def _add_example(self, example: Example) -> bool:
-        """Return False for a copy of an earlier example."""
+    def _add_example(self, example: Example, alias: Example | None = None) -> bool:
+        """Return False for a copy of another example. `alias` is the item in an earlier format."""
         digest, review = example.compute_hash(), get_active_review()
         ids = {digest[:EXAMPLE_ID_BYTES]}
         if len(example.samples):  # The recording stays excluded with another transcript.
             ids.add(compute_content_id(b"samples", example.samples.tobytes()))
         self.content_ids[self._get_location()] |= ids
+        earlier_hashes = [alias.compute_hash(), *alias.iterate_prefix_hashes()] if alias else []
         if review.excluded_ids and (
             not review.excluded_ids.isdisjoint(ids)
-            or any(map(review.is_excluded, example.iterate_prefix_hashes()))
+            or any(map(review.is_excluded, (*example.iterate_prefix_hashes(), *earlier_hashes)))
         ):
             raise UnusableError(SkipReason.REVIEWED)
-        if self.examples.setdefault(digest, example) is not example:
+        stored = self.examples.setdefault(digest, new := FileExample(*example))
+        stored.aliases += tuple(earlier_hashes[:1])
+        if stored is not new:
             return False
-        self.locations[digest] = self._get_location()
+        self.locations[digest] = location = self._get_location()
+        new.path = location[0]
         self._byte_count += sum(array.nbytes for array in example)
         if self._byte_count > _MAX_DATASET_BYTES:
             raise TaskError(

@@ -8,16 +8,20 @@ from pathlib import Path
 
 import numpy as np
 
-from mirelay.tasks.data.selection import compute_content_id
+from mirelay.tasks.data.selection import compute_content_id, get_active_review
+from mirelay.tasks.photos.decoding import SkipReason
 from mirelay.tasks.pretrained.extras import require_extras
 from mirelay.tasks.sequences.examples import Example, ExampleReader, UnusableError, read_text
+from mirelay.tasks.sequences.name_ids import compute_name_ids
 from mirelay.tasks.sequences.options import AUDIO_SUFFIXES, SEQUENCE_SUFFIXES, SpeechOptions
-from mirelay.tasks.speech.audio import decode_audio
-from mirelay.tasks.speech.tables import iterate_table_rows, parse_row
+from mirelay.tasks.speech.audio import SAMPLE_RATE, decode_audio
+from mirelay.tasks.speech.tables import Segment, iterate_table_rows, parse_row
 from mirelay.tasks.task import TaskError
+from mirelay.tasks.text.formats import TextFormat, get_format_scope, is_format_at_least
 from mirelay.tasks.text.personal_data import PERSONAL_DATA, has_personal_data
 
 _AUDIO_DIRECTORY_NAMES = ("", "clips", "wavs")  # As in Common Voice and LJSpeech.
+_MAX_UNLISTED_S = 0.25  # A table rounds its times, and codecs add padding.
 
 
 class SpeechReader(ExampleReader):
@@ -29,6 +33,8 @@ class SpeechReader(ExampleReader):
         self._options = options
         self._transcripts: dict[Path, set[str]] = {}
         self._recordings_by_key = defaultdict[str, list[Path]](list)
+        self._segments = defaultdict[Path, list[Segment]](list)
+        self._added_names: set[tuple[str, str]] = set()  # Paths without a suffix, with transcripts.
 
     def read_path(self, path: Path) -> None:
         if path.is_file():
@@ -36,11 +42,12 @@ class SpeechReader(ExampleReader):
         super().read_path(path.absolute())
 
     def read_content_ids(self, path: Path) -> set[bytes]:
-        """A recording's transcript may be anywhere, so only its samples identify it."""
+        """A recording's transcript may be anywhere, so it is no part of these ids."""
         if path.suffix.lower() in AUDIO_SUFFIXES:
             with suppress(UnusableError):
                 samples = decode_audio(path, self._options.max_seconds)
-                return {compute_content_id(b"samples", samples.tobytes())}
+                name_id = compute_name_ids(path, len(samples)).own_id
+                return {compute_content_id(b"samples", samples.tobytes()), name_id}
         return set()
 
     def _read_files(self, paths: list[Path]) -> None:
@@ -53,9 +60,10 @@ class SpeechReader(ExampleReader):
             if path not in self._transcripts:
                 with self._skip_if_unusable(path):
                     self._read_transcripts(path)
-        for path, texts in self._transcripts.items():
+        # Of a recording's conversions, the first one is used, and the lossless formats are first.
+        for path in sorted(self._transcripts, key=_get_format_order):
             with self._skip_if_unusable(path):
-                if len(texts) != 1:
+                if len(texts := self._transcripts[path]) != 1:
                     raise UnusableError(
                         f"has {'several transcripts' if texts else 'no transcript'}"
                     )
@@ -71,8 +79,9 @@ class SpeechReader(ExampleReader):
             return
         for line_number, row in iterate_table_rows(path):
             with self._skip_if_unusable(path, line_number):
-                name, text = parse_row(row)
-                self._add_transcript(self._find_recording(path.parent, name), text)
+                name, text, segment = parse_row(row)
+                self._add_transcript(recording := self._find_recording(path.parent, name), text)
+                self._segments[recording].append(segment)
 
     def _find_recording(self, directory: Path, name: str) -> Path:
         for directory_name in _AUDIO_DIRECTORY_NAMES:
@@ -101,8 +110,25 @@ class SpeechReader(ExampleReader):
             raise UnusableError(f"its transcript exceeds the model's {options.max_length} tokens")
         is_target = np.arange(len(tokens)) >= len(options.prompt_token_ids)
         samples = decode_audio(path, options.max_seconds)
+        own_id, conversion_ids = compute_name_ids(path, len(samples))
+        self.content_ids[self._get_location()].add(own_id)
+        if not get_active_review().excluded_ids.isdisjoint(conversion_ids):
+            raise UnusableError(SkipReason.REVIEWED)
+        name, duration_s = (_normalize_path(path.with_suffix("")), text), len(samples) / SAMPLE_RATE
+        if is_format_at_least(TextFormat.PROSE):
+            if name in self._added_names:
+                get_format_scope().has_skipped_text = True  # It may be the one that was used.
+                raise UnusableError("a copy of another recording, in another format")
+            segments = self._segments.get(path, ())
+            if any(item.compute_missing_time(duration_s) > _MAX_UNLISTED_S for item in segments):
+                raise UnusableError("its row transcribes only a part of it; save that as a file")
+        self._added_names.add(name)
         if not self._add_example(Example(tokens, is_target, samples)):
             raise UnusableError("a copy of another recording")
+
+
+def _get_format_order(path: Path) -> tuple[Path, int]:
+    return path.with_suffix(""), AUDIO_SUFFIXES.index(path.suffix.lower())
 
 
 def _normalize_path(path: Path) -> str:

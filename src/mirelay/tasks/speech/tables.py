@@ -3,9 +3,11 @@
 import csv
 import difflib
 import io
+import math
+import re
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from mirelay.tasks.sequences.examples import (
     UnusableError,
@@ -19,9 +21,25 @@ from mirelay.tasks.text.formats import TextFormat, is_format_at_least
 
 _PATH_KEYS = ("file_name", "file name", "filename", "path", "audio_filepath", "audio", "file")
 _TEXT_KEYS = ("transcription", "transcript", "sentence", "text")
+_START_KEYS = ("offset", "start", "start_time", "begin", "begin_time")
+_END_KEYS = ("end", "end_time", "stop")
+_TIME = re.compile(r"(?:\d+:){0,2}\d*\.?\d+")
 _MAX_PREAMBLE_LINE_COUNT = 16  # Spreadsheets put titles or `sep=;` above the header.
 _MIN_KEPT_LETTER_SHARE = 0.8
 _EXCESS_KEY = "\0"  # Of the cells that have no column.
+
+
+class Segment(NamedTuple):
+    """The part of a recording that a row transcribes."""
+
+    start_s: float = 0.0
+    duration_s: float = math.inf
+
+    def compute_missing_time(self, recording_s: float) -> float:
+        """With a duration, `start_s` may refer to a longer recording from which this was cut."""
+        if self.duration_s == math.inf:
+            return self.start_s if self.start_s < recording_s else 0.0
+        return recording_s - self.duration_s
 
 
 def iterate_table_rows(path: Path) -> Iterator[tuple[int, Any]]:
@@ -37,15 +55,27 @@ def iterate_table_rows(path: Path) -> Iterator[tuple[int, Any]]:
         raise UnusableError(f"the rest of the table is not valid CSV: {error}") from error
 
 
-def parse_row(row: Any) -> tuple[str, str]:
-    """Return the recording's path and the transcript."""
+def parse_row(row: Any) -> tuple[str, str, Segment]:
+    """Return the recording's path, the transcript, and the part that it covers."""
     fields = normalize_record(row)
     if fields.get(_EXCESS_KEY):
         raise UnusableError("has more cells than the header; quote a transcript with delimiters")
     name, text = get_first_value(fields, *_PATH_KEYS), get_first_value(fields, *_TEXT_KEYS)
     if not (isinstance(name, str) and isinstance(text, str)):
         raise UnusableError("lacks file_name or transcription")
-    return name.strip(), text
+    start_s, end_s, duration_s = (
+        _parse_time(get_first_value(fields, *keys))
+        for keys in (_START_KEYS, _END_KEYS, ["duration"])
+    )
+    duration_s = duration_s or (end_s - start_s if end_s > start_s else math.inf)
+    return name.strip(), text, Segment(start_s, duration_s)
+
+
+def _parse_time(value: Any) -> float:
+    """Return the seconds of `1.5` or `00:01,5`, and 0 for any other value."""
+    if not _TIME.fullmatch(text := str(value).strip().replace(",", ".")):
+        return 0.0
+    return sum(float(part) * 60.0**index for index, part in enumerate(text.split(":")[::-1]))
 
 
 def _iterate_delimited_rows(text: str) -> Iterator[tuple[int, dict[str, str]]]:

@@ -4,9 +4,9 @@ import os
 from contextlib import suppress
 from pathlib import Path
 
-from mirelay.tasks.data.selection import compute_content_id, get_active_review
 from mirelay.tasks.photos.decoding import SkipReason
 from mirelay.tasks.photos.scanning import Scan, SkippedPath, scan_directory
+from mirelay.tasks.text.edited_copies import is_excluded_text
 from mirelay.tasks.text.formats import TextFormat, is_format_at_least
 from mirelay.tasks.text.personal_data import PARAGRAPH_SKIP_REASON, remove_personal_data
 from mirelay.tasks.text.secrets import has_encoded_secret
@@ -51,6 +51,6 @@ def _find_exclusion(path: Path) -> SkipReason | None:
             content = file.read(size_bytes)
     except OSError:
         return SkipReason.UNREADABLE
-    if get_active_review().is_excluded(compute_content_id(b"file", content)):
+    if is_excluded_text(content):
         return SkipReason.REVIEWED
     return SkipReason.SECRET if has_encoded_secret(content) else None

@@ -1,7 +1,7 @@
 """Finds used text at any offset, so that it stays used after an edit (journal/used-text.md)."""
 
 import string
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 from numpy.typing import NDArray
@@ -47,15 +47,21 @@ class PassageIndex:
         is_occupied = np.zeros(1 << (64 - int(_BUCKET_SHIFT)), np.bool_)
         is_occupied[hashes >> _BUCKET_SHIFT] = True
         depth_changes = np.zeros(len(self._offsets) + 1, np.int64)
-        for start in range(0, self._window_count, _CHUNK_LENGTH):
-            starts = np.arange(start, min(start + _CHUNK_LENGTH, self._window_count))
-            values = self._hash_windows(starts)
+        for index, values in enumerate(self.iterate_window_hashes()):
+            starts = index * _CHUNK_LENGTH + np.arange(len(values))
             is_candidate = is_occupied[values >> _BUCKET_SHIFT]
             starts, values = starts[is_candidate], values[is_candidate]
             starts = starts[hashes.take(hashes.searchsorted(values), mode="clip") == values]
             np.add.at(depth_changes, self._offsets.searchsorted(starts, "right") - 1, 1)
             np.add.at(depth_changes, self._offsets.searchsorted(starts + self._window_length), -1)
         return np.flatnonzero(depth_changes.cumsum()[: len(self._offsets) - 1])
+
+    def iterate_window_hashes(self) -> Iterator[NDArray[np.uint64]]:
+        """Yield the hash at each offset, in chunks."""
+        for start in range(0, self._window_count, _CHUNK_LENGTH):
+            yield self._hash_windows(
+                np.arange(start, min(start + _CHUNK_LENGTH, self._window_count))
+            )
 
     def _hash_windows(self, starts: Indices) -> NDArray[np.uint64]:
         """State directories store these values, so the function must not change."""

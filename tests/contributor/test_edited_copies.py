@@ -1,0 +1,111 @@
+"""A conversion, a branch or an edited copy stays used or excluded (F1912, F1915, F1916)."""
+
+import pytest
+
+from mirelay.cli.data_selection import confirm_selection
+from mirelay.contributor.decision_contents import refresh_selection
+from mirelay.contributor.review.session import Decision
+from mirelay.contributor.state import StateDirectory
+from mirelay.tasks.text.files import scan_text_files
+from mirelay.tasks.text.formats import TextFormat
+from tests.contributor.test_review import create_specification, list_keys, start_session
+from tests.contributor.test_used_text import EDITS, TEXT, Contribution, create_text
+from tests.tasks.sequence_models import create_conversation, write_records, write_tone
+from tests.tasks.test_chat import import_chat
+from tests.tasks.test_recording_segments import convert_recording
+from tests.tasks.test_speech import task  # noqa: F401
+
+
+@pytest.fixture(scope="module")
+def chat(tmp_path_factory):
+    options = import_chat(tmp_path_factory.mktemp("chat"))[0].task._options
+    return create_specification("chat", options)
+
+
+@pytest.fixture
+def speech(task, tmp_path, monkeypatch):  # noqa: F811
+    contribution = Contribution("speech", task, tmp_path, monkeypatch)
+    write_tone(contribution.data / "a.wav").with_suffix(".txt").write_text("Ja")
+    return contribution
+
+
+@pytest.mark.parametrize("keeps_original", [False, True])
+def test_conversion_of_a_used_recording_is_used(speech, keeps_original):
+    speech.use_examples()
+    convert_recording(speech.data / "a.wav", "mp3")
+    if not keeps_original:
+        (speech.data / "a.wav").unlink()
+    write_tone(speech.data / "other/a.wav", 880).with_suffix(".txt").write_text("Nein")
+    assert speech.count_unused() == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F1915: only the name relates them")
+def test_renamed_conversion_is_used(speech):
+    speech.use_examples()
+    convert_recording(speech.data / "a.wav", "mp3").rename(speech.data / "b.mp3")
+    (speech.data / "b.txt").write_text("Ja")
+    assert speech.count_unused() == 0
+
+
+def test_recording_and_its_conversion_count_once(speech):
+    convert_recording(speech.data / "a.wav", "mp3")
+    assert speech.count_unused() == 1
+
+
+def test_conversion_that_the_release_used_covers_its_original(speech):
+    convert_recording(speech.data / "a.wav", "mp3")
+    (speech.data / "a.wav").unlink()
+    speech.use_examples_as_release(TextFormat.CREDENTIALS)
+    write_tone(speech.data / "a.wav")
+    assert speech.count_unused() == 0
+
+
+def test_same_name_and_transcript_in_the_same_format_is_new(speech):
+    speech.use_examples()
+    write_tone(speech.data / "a.wav", 880)
+    assert speech.count_unused() == 1
+
+
+@pytest.mark.parametrize("has_conversion", [False, True])
+async def test_excluded_recording_survives_a_move_and_a_correction(speech, has_conversion):
+    specification = create_specification("speech", speech.task._options)
+    write_tone(speech.data / "b.wav", 880).with_suffix(".txt").write_text("Nein")
+    if has_conversion:
+        convert_recording(speech.data / "a.wav", "mp3")
+    session = await start_session(speech.data.parent, specification)
+    session.apply_decision(Decision(excluded_keys={list_keys(session)["a.wav"]}))
+    (speech.data / "a.txt").write_text("Ja.")
+    (speech.data / "done").mkdir()
+    for path in speech.data.glob("a.*"):
+        path.rename(speech.data / "done" / path.name)
+    await session.load_items()
+    assert list(list_keys(session)) == ["b.wav"]
+
+
+async def test_exclusion_covers_branches_but_no_equal_greeting(chat, tmp_path):
+    start = ["Hi", "Hello", "My neighbor is ill, what can I do?"]
+    records = [(*start, "Cook"), (*start, "Visit"), ("Hi", "Hello", "Any news?", "No")]
+    write_records(tmp_path / "a.jsonl", *(create_conversation(*item) for item in records))
+    session = await start_session(tmp_path, chat, "a.jsonl")
+    session.apply_decision(Decision(excluded_keys={list_keys(session)["a.jsonl:1"]}))
+    await session.load_items()
+    assert list(list_keys(session)) == ["a.jsonl:3"]
+
+
+@pytest.mark.parametrize("name", ["next-byte", "chat"])
+async def test_exclusion_covers_edited_copies_of_a_file(chat, tmp_path, name):
+    (root := tmp_path / "data").mkdir()
+    (state := StateDirectory(tmp_path / "state")).path.mkdir()
+    header = create_text(1, 2)
+    (root / "diary.txt").write_text(header + TEXT)
+    (root / "other.txt").write_text(create_text(2) + header)
+    (root / "longer.txt").write_text(create_text(3, 200) + TEXT)
+    for index, edit in enumerate(EDITS.values()):
+        (root / f"copy{index}.txt").write_text(edit(TEXT))
+    specification = chat if name == "chat" else create_specification(name, {})
+    confirm_selection(state, specification, root, exclude=["diary.txt"])
+    if name == "chat":
+        assert list(list_keys(await start_session(tmp_path, chat))) == ["other.txt"]
+    else:
+        with refresh_selection(state, specification, root).activate():
+            assert [file.path for file in scan_text_files(root).files] == [b"other.txt"]
