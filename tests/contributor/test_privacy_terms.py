@@ -2,12 +2,14 @@
 
 import asyncio
 import importlib.util
+import json
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from mirelay.cli.sessions import Session
+from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.requirements import Limits
 from mirelay.contributor.submission import SelfCheckError
@@ -55,6 +57,27 @@ async def test_weaker_guarantee_needs_agreement(network, set_epsilon, epsilon):
         await start_session(state)
     await start_session(state, accepts_weaker_privacy=True)
     assert (await network.contribute(state))[0].version == 1
+
+
+@pytest.mark.parametrize("epsilon", [None, 16, 8])
+async def test_guarantee_of_the_last_turn_applies_without_a_record(
+    network, monkeypatch, capsys, epsilon
+):
+    """F1971: as after a move to another machine, or an upgrade from 0.4.0."""
+
+    async def get_recipe(client, revision=None):
+        return RecipeRecord(json.dumps({"epsilon": 8 if revision == 0 else epsilon}), "{}")
+
+    await network.contribute(state := await network.create_account())
+    assert not (state.path / "privacy.json").exists()
+    monkeypatch.setattr(NetworkClient, "get_recipe", get_recipe)
+    monkeypatch.setattr("mirelay.cli.sessions.list_privacy_notices", lambda *_: ["The notice."])
+    for _ in range(0 if epsilon == 8 else 2):
+        with pytest.raises(TermsError, match="you saw epsilon 8"):
+            await start_session(state)
+    await start_session(state, accepts_weaker_privacy=epsilon != 8)
+    assert "The notice." in capsys.readouterr().err
+    await start_session(state)
 
 
 @pytest.mark.parametrize("epsilon", [None, 8])

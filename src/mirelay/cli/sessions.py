@@ -31,6 +31,7 @@ from mirelay.contributor.decision_contents import refresh_selection
 from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.host import Contributor, NoPendingTurnError
 from mirelay.contributor.privacy_terms import (
+    infer_shown_guarantee,
     is_notice_current,
     record_notice,
     require_shown_guarantee,
@@ -157,6 +158,7 @@ class Session:
             await require_open_network(client)
             account = await client.get_account_or_empty(self._account_id)
             self._device.directory.require_used_examples(has_turns=bool(account.turn_ids))
+            await infer_shown_guarantee(self._device.directory, client, account.turn_ids)
             deposit = (await client.get_parameters()).deposit
             if not account.turn_ids and account.total_balance < deposit:
                 raise click.ClickException(describe_missing_deposit(deposit))
