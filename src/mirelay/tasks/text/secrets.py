@@ -59,6 +59,7 @@ _MIXED_VALUE = (
     r"(?=[a-z\u0430-\u044f!@#$%&*_-]{0,64}\d)[a-z\u0430-\u044f\d][a-z\u0430-\u044f\d!@#$%&*_-]{5}"
     r"|\d{6})"
 )
+_OPENING = r"""["'`*“«„]{0,4}"""
 _PROSE_CREDENTIAL = re.compile(
     rf"{_PASSWORD_LABEL}(?:"
     # A passphrase: in quotes, or the rest of its line or sentence.
@@ -95,6 +96,29 @@ _PROSE_CREDENTIAL = re.compile(
     rf"|(?:api[ _-]?key|secret|token|密钥|令牌)(?:{_ASSIGNMENT}|{_VERB}|[ 是为])\W{{0,4}}"
     r"(?=(?:[a-z]{0,64}\d){2})(?=\d*[a-z])[a-z\d]{20}",
     re.MULTILINE,
+)
+# A letter and a digit among at least 6 characters, or six digits. It is no call, path or attribute.
+_SYMBOL_VALUE = (
+    rf"(?:(?=[!-~]{{0,64}}[a-z])(?=[^\s<>/=]{{0,64}}\d){_NO_IDENTIFIER}"
+    r"(?!\w*[(\[][^)\] ]*[)\]](?!\w))[a-z\d][a-z\d!@#$%&*_+?^~()\[\]-]{5,128}+(?![{=/]|\.\w)|\d{6})"
+)
+_ANY_LABEL = re.compile(f"{_PASSWORD_LABEL}|pass")
+_QUOTED_LINE_BREAK = re.compile(r"\n[> \t]*")
+_CONTEXT_LENGTH = 256
+# Any whitespace separates the words, because a line can be wrapped anywhere.
+_WRAPPED_CREDENTIAL = re.compile(
+    rf"(?:{_PASSWORD_LABEL}(?: ?[(\[][^()\[\]]{{1,40}}[)\]])?"
+    r"(?: (?:for|to|of|on|at|i use|we use)(?: [^\s:]{1,30}){0,4}?)?"
+    r"(?:\** ?[:=]\** ?| (?:(?:is|was|ist|lautet|est|es|é|will be|has been)"
+    r"(?: (?:now|still|just|(?:set|reset|changed) to))?|as|to):? )"
+    r"|\bpass ?[:=] ?"
+    r"""|<[\w:-]{0,24}(?:password|passwd|passphrase|pwd)>(?: ?<!\[cdata\[)? ?"""
+    r"""|"[\w.-]{0,24}password"(?: value="|>))"""
+    rf"{_OPENING}{_SYMBOL_VALUE}"
+    r"|<[\w:-]{0,24}(?:password|passwd|passphrase|pwd)>"
+    rf" ?{_DESCRIPTION}[^\W\d_]{{6,64}} ?</"
+    rf"""|(?<![^ "'`*“«„]){_SYMBOL_VALUE}["'`”»]? (?:is|was|as) (?:my|our|the|your|his|her|their)"""
+    rf"(?: \w{{1,20}}){{0,2}} {_PASSWORD_LABEL}(?! ?[\w-])"
 )
 # Kingfisher's rules are for source code, and require whitespace or a quotation mark around a token.
 # A token can itself contain `.`, `:` or base64's symbols, so each pattern delimits it differently.
@@ -136,9 +160,22 @@ def _has_prose_secret(text: str) -> bool:
         normalized = _normalize_text(chunk)
         if _PROSE_CREDENTIAL.search(normalized) or _LABELLED_CREDENTIAL.search(normalized):
             return True
+        if _has_wrapped_credential(normalized):
+            return True
         if any(map(_has_token, {item.sub(r" \g<0> ", chunk) for item in _TOKEN_PATTERNS} - {text})):
             return True
     return False
+
+
+def _has_wrapped_credential(text: str) -> bool:
+    """Only the text around a label is searched, because a value can precede its label."""
+    text = " ".join(_QUOTED_LINE_BREAK.sub(" ", text).split())
+    return any(
+        _WRAPPED_CREDENTIAL.search(
+            text, max(match.start() - _CONTEXT_LENGTH, 0), match.end() + _CONTEXT_LENGTH
+        )
+        for match in _ANY_LABEL.finditer(text)
+    )
 
 
 def _has_token(text: str) -> bool:

@@ -1,0 +1,46 @@
+"""A labelled password is found in wrapped text, in XML, and before its label (F1972)."""
+
+import pytest
+
+from mirelay.tasks.text.formats import TextFormat, use_text_format
+from mirelay.tasks.text.secrets import has_secret
+
+TEMPLATES = [
+    *("The wifi password is {}", "The password for the guest network is {} today."),
+    *("Password (Gmail): {}", "**Password [old]:** `{}`", "My password on that site was {}."),
+    *("<password>{}</password>", "<db:userPassword> {} </db:userPassword>"),
+    *('<add key="DbPassword" value="{}"/>', '<property name="password">{}</property>'),
+    *("I set the password as {}", "The password has been changed to {}.", "user: ann pass: {}"),
+    *("{} is my password", 'I use "{}" as the wifi password.', "Das Passwort lautet {}"),
+]
+
+
+@pytest.mark.parametrize("separator", [" ", "\n", "\r\n", "\n    ", "\n> ", "\xa0"])
+@pytest.mark.parametrize("template", TEMPLATES)
+def test_password_is_found_with_any_whitespace(template, separator):
+    for value in ("Zebra7Lake", "hunter2", "839201", "Zeb(ra)4821"):
+        assert has_secret(template.replace(" ", separator).format(value)), value
+
+
+def test_password_of_letters_is_found_in_xml():
+    assert has_secret("<password>swordfish</password>")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *("The password is\nrequired.", "Password (optional): see below", "pass: true"),
+        *("<password>${env.PASSWORD}</password>", "<password>password</password>"),
+        *("Store the password as sha256 digest.", "Argon2id is the best password hash."),
+        *("first pass: 12 errors", "bypass: option1"),
+        *("Convert the password to\nbytes(32)", "What is my password?"),
+    ],
+)
+def test_prose_about_passwords_is_usable(text):
+    assert not has_secret(text)
+
+
+@pytest.mark.parametrize("text", ["<password>Zebra7Lake</password>", "Zebra7Lake is my password"])
+def test_released_format_is_unchanged(text):
+    with use_text_format(TextFormat.CREDENTIALS):
+        assert not has_secret(text)
