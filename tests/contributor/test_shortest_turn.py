@@ -87,6 +87,37 @@ async def test_activation_extends_the_timeout_of_short_turns(network, step_count
     assert timeout_ms >= 2 * 13 * 60_000 / step_count
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="F1975: a timeout that is too short for 100 examples stops upgraded contributors",
+)
+async def test_contributor_of_a_short_turn_fits_before_the_activation(
+    network, trainer, monkeypatch
+):
+    """Two steps of 8 examples fill the turn, as 0.4.0 may have calibrated it."""
+    delay_s, get_time, run_step = 0, time.monotonic, trainer.run_step
+
+    def run_slow_step():
+        nonlocal delay_s
+        run_step()
+        delay_s += 30
+
+    terms = await fetch_terms(network.client)
+    recipe = create_recipe(trainer.runner.task, {"batch_size": 8})
+    terms = dataclasses.replace(
+        terms,
+        recipe=replace(terms.recipe, recipe_json=encode_recipe(recipe)),
+        parameters=replace(terms.parameters, turn_duration_ms=60_000, turn_timeout_ms=75_000),
+    )
+    with monkeypatch.context() as patch:
+        patch.setattr(trainer, "run_step", run_slow_step)
+        patch.setattr(time, "monotonic", lambda: get_time() + delay_s)
+        budget = trainer.warm_up(terms)
+    assert budget.required_step_count * 8 >= 100
+    assert budget.startup_ms <= terms.parameters.turn_timeout_ms  # Otherwise it takes no turn.
+
+
 async def test_startup_includes_the_scan_of_the_data(network, trainer, monkeypatch):
     delay_s, get_time = 0, time.monotonic
 
@@ -116,6 +147,7 @@ async def test_practice_turn_runs_the_required_steps(network, monkeypatch):
 def test_check_fails_if_the_shortest_turn_exceeds_the_timeout():
     finding = findings.assess_speed(replace(RESULT, shortest_turn_s=291.0), TERMS)
     assert finding.verdict is findings.Verdict.FAILED
+    assert "mirelay network activate-rules" in finding.remedy
 
 
 async def test_restart_during_a_turn_polls_before_it_indexes(network, monkeypatch):

@@ -359,7 +359,9 @@ class Contributor(Worker):
                 _logger.warning(
                     "This machine or the disk of DATA is too slow for a turn. Of %.1f s, it needs "
                     "%.1f s to scan DATA and run the %d steps that a turn requires. It keeps its "
-                    "ticket until a later measurement fits. Run `mirelay check`.",
+                    "ticket until a later measurement fits. Run `mirelay check`. If the steps "
+                    "alone take too long, the operator must raise turn_timeout_ms, which "
+                    "`mirelay network activate-rules` does after an upgrade.",
                     parameters.turn_timeout_ms / 1000,
                     budget.startup_ms / 1000,
                     budget.required_step_count,

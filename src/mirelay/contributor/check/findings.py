@@ -62,7 +62,8 @@ def assess_speed(result: PracticeResult, parameters: Parameters) -> Finding:
             f"({timeout_s:g} s allowed).",
             "Use fewer files or a local disk, move files that keep changing out of DATA, plug in, "
             "or allow more --threads. If the task's minimum of examples takes too long, ask the "
-            "operator to raise turn_timeout_ms.",
+            "operator to raise turn_timeout_ms, which `mirelay network activate-rules` does after "
+            "an upgrade.",
         )
     min_step_count = min(MIN_STEP_COUNT, result.full_step_count)
     detail = (

@@ -110,7 +110,11 @@ def _check_ledger(health: NetworkHealth) -> Iterator[Finding]:
     version = min(item.status.max_rules_version if item.status else 0 for item in health.replicas)
     if health.network is not None and health.network.rules_version < version:
         cause = f"All replicas support rules version {version}, which is not active."
-        remedy = "Upgrade the validators, and run `mirelay network activate-rules`."
+        remedy = (
+            "Upgrade the validators, and run `mirelay network activate-rules`. It also raises a "
+            "turn_timeout_ms that is too short for 100 examples, which keeps upgraded "
+            "contributors waiting."
+        )
         yield Finding("rules_inactive", False, cause, remedy)
 
 
