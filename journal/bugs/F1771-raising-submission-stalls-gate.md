@@ -12,6 +12,9 @@ raising examples: later gates, the self-test, the secret gradient and the audit 
 
 **Result.** The reproduction blocked the chain for 0 s, and its account was deferred at the second turn.
 
-**Still open.** The published evaluation still raises on a version that raises on a few examples. By reading, so do steering, an undo, and a contributor who has such an example. `network revert` removes that version.
+**Later jobs.** The published evaluation, steering and an undo still raised on a version that raises on a few examples. After an error, each now runs again on the examples of the evaluation, at most 4,096,
+without those on which its versions raise (`validation/raising_examples.py`). That costs nothing without an error. The evaluation and steering have tests, and the undo shares their code.
 
-**Tests.** `tests/validation/test_harm_bound.py`, and `tests/validation/test_raising_audit.py`, which has the expected failure.
+**Not covered.** By reading, a contributor who has such an example still fails its turn, and a job still fails if only the weights that it trains or interpolates raise. `network revert` removes that version.
+
+**Tests.** `tests/validation/test_harm_bound.py` and `tests/validation/test_raising_audit.py`.

@@ -1,14 +1,22 @@
-"""An accepted turn on which the task raises does not stop the audits (F1771)."""
+"""An accepted turn on which the task raises does not stop later jobs (F1771)."""
+
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
 import torch
 
+from mirelay.protocol.evaluations import create_evaluation
+from mirelay.protocol.steering import Steering
 from mirelay.tasks.training.quality import measure_quality
 from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.delta_history import DeltaHistory
+from mirelay.validation.raising_examples import run_without_raising_examples
 from mirelay.validation.scoring import measure_turn
 from mirelay.validation.secret_gradient import compute_secret_gradient
+from mirelay.validation.steering import measure_steering
+from mirelay.validator.jobs import JobRunner
 from tests.validation.offline_chain import ClusterTask
 
 
@@ -59,9 +67,42 @@ def test_error_of_the_validator_gives_no_score(chain):
         compute_score(chain, chain.train_child(), lambda *_: True)
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="F1771: only gates and audits skip it")
-def test_version_that_raises_on_one_example_has_an_evaluation(chain):
-    vector = chain.secret_data.load_batch(np.array([5]))["vectors"]
+def create_worker(chain, index=5):
+    """Its task raises on one secret example."""
+    vector = chain.secret_data.load_batch(np.array([index]))["vectors"]
+
+    async def run_function(function, *arguments, **keywords):
+        return function(*arguments, **keywords)
+
     runner = create_raising_runner(lambda _, batch: torch.isin(vector, batch["vectors"]).all())
-    loss, _ = measure_quality(runner, chain.head, chain.secret_data, np.arange(64))
-    assert np.isfinite(loss)
+    return SimpleNamespace(runner=runner, secret_data=chain.secret_data, run_function=run_function)
+
+
+async def test_version_that_raises_on_one_example_has_an_evaluation(chain):
+    reader, terms = AsyncMock(), AsyncMock()
+    reader.list_lineage.return_value, reader.average_versions.return_value = [None], chain.head
+    terms.fetch_terms.return_value = SimpleNamespace(load_settings=lambda *_: (chain.recipe, None))
+    jobs = JobRunner(None, create_worker(chain), reader, terms, None, None)
+    indices = np.delete(np.arange(len(chain.secret_data)), 5)
+    loss, _ = measure_quality(chain.runner, chain.head, chain.secret_data, indices)
+    assert await jobs._evaluate_export(None, 12) == create_evaluation(12, 1, loss, None, None)
+
+
+def test_version_that_raises_on_one_example_is_steered(chain):
+    runner, versions = create_worker(chain).runner, chain.versions[-2:]
+
+    def measure_record(dataset):
+        arguments = runner, dataset, chain.recipe, chain.limits, Steering(), chain.metric, versions
+        return measure_steering(*arguments, 12, np.random.default_rng(0), has_metric=False)
+
+    with pytest.raises(ValueError, match="not positive"):
+        measure_record(chain.secret_data)
+    record, metric = run_without_raising_examples(
+        runner, chain.secret_data, versions, measure_record
+    )
+    assert record.limits_json and metric
+
+
+def test_error_that_no_example_causes_is_raised(chain):
+    with pytest.raises(ZeroDivisionError):
+        run_without_raising_examples(chain.runner, chain.secret_data, [chain.head], lambda _: 1 / 0)

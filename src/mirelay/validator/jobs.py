@@ -20,6 +20,7 @@ from mirelay.tasks.task import EvidenceError
 from mirelay.tasks.training.quality import measure_quality
 from mirelay.validation.public_checks import measure_delta
 from mirelay.validation.public_limits import GateLimits
+from mirelay.validation.raising_examples import run_without_raising_examples
 from mirelay.validation.secret_sample import HashedWeights, select_evaluation_indices
 from mirelay.validator.audits import Auditor
 from mirelay.validator.evidence import (
@@ -169,13 +170,19 @@ class JobRunner:
         worker = self.worker
         recipe, _ = (await self._terms.fetch_terms()).load_settings(worker.runner.task, version)
         lineage = await self._reader.list_lineage(version, recipe.count_export_versions(version))
+        runner, export = worker.runner, await self._reader.average_versions(lineage)
         loss, metrics = await worker.run_function(
-            measure_quality,
-            worker.runner,
-            await self._reader.average_versions(lineage),
+            run_without_raising_examples,
+            runner,
             worker.secret_data,
-            select_evaluation_indices(worker.secret_data),
-            allows_slow_metrics=True,
+            [export],
+            lambda dataset: measure_quality(
+                runner,
+                export,
+                dataset,
+                select_evaluation_indices(dataset),
+                allows_slow_metrics=True,
+            ),
         )
         rates = metrics.get("accuracy"), metrics.get("word_error_rate")
         return create_evaluation(version, len(lineage), loss, *rates)

@@ -15,6 +15,7 @@ from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.protocol.types import BlobReference
 from mirelay.tasks.metric.blob import encode_metric
 from mirelay.tasks.metric.metric import Metric
+from mirelay.validation.raising_examples import run_without_raising_examples
 from mirelay.validation.steering import measure_steering
 from mirelay.validation.turn_settings import load_turn_settings
 from mirelay.validator.terms import TermsReader
@@ -55,20 +56,25 @@ class SteeringRunner:
         parameters = await self._client.get_parameters(job.turn.parameters_revision)
         genesis = await self._client.get_genesis()
         steering, metric = await self.worker.run_function(
-            measure_steering,
+            run_without_raising_examples,
             runner,
             self.worker.secret_data,
-            recipe,
-            replace(limits, bits_per_parameter=parameters.bits_per_parameter),
-            terms.steering,
-            terms.metric,
             versions,
-            version,
-            self.worker.create_generator("steering", lineage[-1].weights_hash, *labels),
-            has_metric=terms.steering.metric is not None,
-            on_step=runner.start_step,
-            has_failed_turns=has_failed_turns,
-            max_metric_bytes=max(MAX_METRIC_BYTES, genesis.weights.size_bytes),
+            lambda dataset: measure_steering(
+                runner,
+                dataset,
+                recipe,
+                replace(limits, bits_per_parameter=parameters.bits_per_parameter),
+                terms.steering,
+                terms.metric,
+                versions,
+                version,
+                self.worker.create_generator("steering", lineage[-1].weights_hash, *labels),
+                has_metric=terms.steering.metric is not None,
+                on_step=runner.start_step,
+                has_failed_turns=has_failed_turns,
+                max_metric_bytes=max(MAX_METRIC_BYTES, genesis.weights.size_bytes),
+            ),
         )
         if metric is not None:
             steering = replace(steering, metric=await self._upload_metric(metric))

@@ -10,6 +10,7 @@ from mirelay.protocol.reasons import Reason
 from mirelay.protocol.records import Turn
 from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.subjects import compute_subject_hash
+from mirelay.validation.raising_examples import run_without_raising_examples
 from mirelay.validation.undo import create_inverse
 from mirelay.validator.versions import VersionReader
 from mirelay.validator.worker import Worker
@@ -28,15 +29,15 @@ async def undo_turn(
         (await reader.get_weights(record.version, record.weights_hash)).weights
         for record in (*await client.get_versions(turn.parent_version, 2), head)
     ]
+    runner, generator = worker.runner, worker.create_generator("undo", turn.turn_id)
     inverse = await worker.run_function(
-        create_inverse,
-        worker.runner,
+        run_without_raising_examples,
+        runner,
         worker.secret_data,
-        terms,
-        head_weights,
-        parent,
-        child,
-        worker.create_generator("undo", turn.turn_id),
+        [head_weights, parent],
+        lambda dataset: create_inverse(
+            runner, dataset, terms, head_weights, parent, child, generator
+        ),
     )
     subject_hash = compute_subject_hash(turn, terms)
     report = ReportUndo(turn.turn_id, subject_hash, head.version, head.weights_hash)
