@@ -12,8 +12,6 @@
 | The badge was "Live" for 6 s without a majority. | It waited for the replicas' timeouts. | It counts the reachable replicas. |
 | "No turn yet" beside 57 turns; a sponsored deposit among "Vouchers"; the focus fell to the body. | Labels, and a removed link. | Other labels, and the section's heading takes the focus. |
 
-**Open.** `contribute` shows a deferral, but the account's page and `status` do not: `replica/routes/pages.py` must still pass `find_deferral` to `QueuePosition` and `estimate_wait`.
-
 **Cost.** Replies have new fields. A saturated validator now spends one evaluation on every 16 versions, as an idle one did.
 
 **Tests.** `dashboard/test_true_states.py`, `scheduling/test_evaluation_order.py`, `scheduling/test_waiting.py`.

@@ -74,9 +74,6 @@ async def test_revert_names_the_undo_that_it_discards(page, network, driver):
     await expect(page.locator("#version")).to_contain_text("It discards v3.")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="F1837: the account's page omits the deferral"
-)
 async def test_deferred_account_is_shown_no_position(page, network):
     contributor = await network.add_contributor()
     for _ in range(3):

@@ -71,7 +71,9 @@ class PageApi:
         position, wait = await self._fetch_position(account_id), None
         if position is not None:
             view = await self._dashboard.fetch_overview()
-            wait = estimate_wait(view.ledger, view.scheduler, view.stall, position.senior_count)
+            wait = estimate_wait(
+                view.ledger, view.scheduler, view.stall, position.senior_count, position.deferral
+            )
         state = self._core.get_ledger().state
         statement = create_statement(state, account_id)
         pending_turn = state.find_pending_turn(account_id)
@@ -103,7 +105,8 @@ class PageApi:
         if (rank_number := presence.find_rank_number(account_id)) is None:
             return None
         is_online = presence.find_online_device(account_id, time_ms) is not None
-        return QueuePosition(presence.get_position(rank_number, time_ms), is_online)
+        deferral = presence.find_deferral(account_id, time_ms)
+        return QueuePosition(presence.get_position(rank_number, time_ms), is_online, deferral)
 
     async def _fetch_position(self, account_id: str) -> QueuePosition | None:
         core, leader_id = self._core, self._core.node.leader_id
