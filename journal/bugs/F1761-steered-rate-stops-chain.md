@@ -37,4 +37,4 @@ each update, because that changes the training of every turn.
 resumed after two reports and 20 more failed turns of two contributors. A single stock contributor can reach its limit of 12 failures before that, and must then start again.
 The rule recognizes an account's first failed self-check by the text of its settlement, so a test pins that text.
 
-**Tests.** `ledger/test_stalled_steering.py`, `validation/test_rate_stability.py`, and the last two of `validator/test_undo_flows.py`.
+**Tests.** `ledger/test_stalled_steering.py`, `validation/test_rate_stability.py`, and the last two of `validator/test_undo_flows.py`. `validation/test_short_trial.py` has an expected failure for the remaining limit.
