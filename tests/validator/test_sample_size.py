@@ -9,6 +9,7 @@ import pytest
 from mirelay.protocol.pay import PayOutlook
 from mirelay.protocol.records import Audit, Version
 from mirelay.tasks.training.recipe import RecipeSettings
+from mirelay.validation.public_checks import interpolate_weights
 from mirelay.validator.gradients import GradientCache
 from mirelay.validator.sample_size import fetch_min_example_count
 from tests.validation.offline_chain import ClusterDataset, get_chain
@@ -85,3 +86,24 @@ async def test_score_of_a_long_turn_reports_the_examples_that_it_used(
         RecipeSettings(optimizer="adamw", learning_rate=0.01, batch_size=64),
     )
     assert report.example_count == expected_count
+
+
+async def test_long_turn_that_its_own_gradient_measures_ignores_an_outdated_large_one(tmp_path):
+    """F1962: it scored 0, and the sample never became small again."""
+    chain = AuditedChain([256] * 4, PayOutlook(True, 256, 8192))
+    model, ledger = chain.model, RandomChain(tmp_path)
+    ledger.metric = model.metric
+    auditor = await ledger.start_auditor()
+    turn, _ = ledger.append_delta(ledger.draw_delta())
+    parent = model.runner.create_initial_weights(0)
+    gradient = await chain.create_cache().get_audit_gradient(chain, 4)
+    report = await auditor.audit_turn(
+        turn,
+        chain,
+        (parent, interpolate_weights(parent, model.head, 0.25)),
+        SimpleNamespace(slope_deviation=0, step_count=16),
+        model.metric,
+        gradient._replace(calibrated=0 * gradient.calibrated),
+        RecipeSettings(optimizer="adamw", learning_rate=0.01, batch_size=64),
+    )
+    assert (report.score_micros > 0, report.example_count) == (True, 256)

@@ -12,7 +12,7 @@ import numpy as np
 import torch
 from torch.utils.dlpack import from_dlpack
 
-from mirelay.protocol.pay import convert_to_score_micros
+from mirelay.protocol.pay import LEVEL_MICROS, convert_to_score_micros
 from mirelay.tasks.metric.metric import Metric
 from mirelay.tasks.task import Dataset, Indices, LossFunction
 from mirelay.tasks.training.optimizers import needs_filtered_score
@@ -39,6 +39,7 @@ _MAX_FILTERED_SPAN_COSINE = 0.6  # Sketches in an earlier metric explain less of
 _MIN_DEVIATION_SHARE = 0.5  # Of the reference turn's. A smaller delta scores proportionally less.
 _PARENT_STANDARD_ERRORS = 1.5
 _MIN_OWN_EXAMPLE_COUNT, _OWN_ANCHOR_SHARE = 256, 0.25
+_MIN_OWN_SCORE_MICROS = 5 * LEVEL_MICROS  # Noise reaches it in 2% of the turns.
 
 
 class Measurement(NamedTuple):
@@ -89,17 +90,42 @@ def measure_turn(
 ) -> Measurement:
     """`history` must have every version up to `parent_version`, and is not modified.
 
-    Long turns of a `recipe` without preconditioning soon outdate `gradient`, so they get their own,
-    unless the examples that pay requires would cost more than half of a turn.
+    Long turns of a `recipe` without preconditioning soon outdate `gradient`, so they get their own.
+    If pay requires more examples than half of a turn, `gradient` scores the turns that their own
+    is too small to measure.
     """
-    if recipe and not recipe.is_preconditioned:
-        turn_size = limits.step_count * recipe.batch_size
-        count = min(max(turn_size // 4, gradient.min_example_count), gradient.example_count)
-        if min(count, turn_size // 4) >= _MIN_OWN_EXAMPLE_COUNT and count <= turn_size // 2:
-            anchor = interpolate_weights(parent, gradient.anchor, _OWN_ANCHOR_SHARE)
-            gradient = compute_secret_gradient(
-                runner, anchor, secret_data, generator, example_count=count
-            )
+    arguments = runner, secret_data, history, limits, metric, parent_version, parent, child
+    measure_delta = partial(_measure_delta, *arguments, generator, recipe)
+    if recipe is None or recipe.is_preconditioned:
+        return measure_delta(gradient)
+    turn_size = limits.step_count * recipe.batch_size
+    count = min(max(turn_size // 4, gradient.min_example_count), gradient.example_count)
+    if min(count, turn_size // 4) < _MIN_OWN_EXAMPLE_COUNT:
+        return measure_delta(gradient)
+    is_sufficient = count <= turn_size // 2
+    anchor = interpolate_weights(parent, gradient.anchor, _OWN_ANCHOR_SHARE)
+    count = count if is_sufficient else turn_size // 4
+    measurement = measure_delta(
+        compute_secret_gradient(runner, anchor, secret_data, generator, example_count=count)
+    )
+    if is_sufficient or measurement.compute_score_micros() >= _MIN_OWN_SCORE_MICROS:
+        return measurement
+    return measure_delta(gradient)
+
+
+def _measure_delta(
+    runner: ModelRunner,
+    secret_data: Dataset,
+    history: DeltaHistory,
+    limits: GateLimits,
+    metric: Metric,
+    parent_version: int,
+    parent: Weights,
+    child: Weights,
+    generator: np.random.Generator,
+    recipe: RecipeSettings | None,
+    gradient: SecretGradient,
+) -> Measurement:
     delta = child.parameters - parent.parameters
     signature = history.create_signature(delta)
     is_filtered = recipe is not None and needs_filtered_score(runner.task, recipe, metric.manifest)
