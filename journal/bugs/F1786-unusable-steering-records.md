@@ -12,10 +12,20 @@ For a record that is already committed, all processes use the recipe's calibrati
 
 **Cost.** That calibration may belong to an earlier metric, so turns can be refused until then. Three refusals make a report due ([F1761](F1761-steered-rate-stops-chain.md)).
 
-**Still open.** An audit that raises for one turn on every validator has no exit but `close`, after which the validators must stop. A score of 0 would be an exit, but with F1762 it would have
-paid nothing for turns that a corrected release pays in full.
+**Tests.** The last three of `validation/test_rate_stability.py`.
 
-**Tests.** The last three of `validation/test_rate_stability.py`. `ledger/test_failing_audit.py` shows the open part.
+## An audit that always raised had no exit
+
+**Found by** the same review.
+
+**Cause.** Only a report or `close` ended an accepted turn, so its deposit stayed locked, and it counted toward `max_audit_backlog`.
+
+**Fix.** Under rules 5, the leader voids a turn that a restore has removed from the lineage, once every online validator has taken its audit more than three times, and the job and the window's end are both an hour old.
+The deposit and any bonds return. An automatic score of 0 was rejected: with F1762 it would have paid nothing for turns that a corrected release pays in full. So the operator decides, with `network revert`.
+
+**Cost.** The revert also discards the later versions. A new leader starts the hour again. A turn that was reverted for another reason loses its pay if its audit fails for that long. Not run on real processes.
+
+**Test.** `ledger/test_failing_audit.py`.
 
 ## `set-recipe` to or from Muon stopped all audits
 

@@ -1,16 +1,59 @@
-"""An accepted turn whose audit raises on every validator."""
+"""F1786: an accepted turn whose audit raises on every validator."""
 
 import pytest
 
-from mirelay.protocol import commands
-from tests.ledger.driver import OPERATOR
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="F1786: only `close` ends an audit that always fails"
+from mirelay.ledger.rules.administration import (
+    FAILING_AUDIT_TIMEOUT_MS,
+    find_reverted_unaudited_turns,
 )
-def test_reverted_turn_without_an_audit_leaves_the_backlog(driver):
+from mirelay.protocol import commands
+from mirelay.protocol.api import JobKind
+from mirelay.protocol.records import Outcome
+from mirelay.scheduling.jobs import JobTable
+from tests.ledger.driver import DEPOSIT, OPERATOR, WINDOW_MS, LedgerDriver, get_refusal_code
+
+POLL_INTERVAL_MS = 60_000
+
+
+def run_leader(driver, duration_ms, *, is_audit_taken=True):
+    """The validator polls, and reports no audit."""
+    table, kinds = JobTable(driver.state), (JobKind.AUDIT,)
+    for _ in range(duration_ms // POLL_INTERVAL_MS):
+        table.record_poll(1, None, time_ms := driver.state.time_ms, kinds)
+        if is_audit_taken:
+            table.take_job(1, time_ms, kinds)
+        driver.apply(*table.find_unauditable_turns(time_ms))
+        driver.advance_time(POLL_INTERVAL_MS)
+
+
+def create_driver(rules_version=5, *, is_reverted=True):
+    driver = LedgerDriver.create_funded(rules_version=rules_version)
     driver.complete_turn()
-    driver.send(OPERATOR, commands.RevertVersion(1, "Its audit always fails."))
-    driver.advance_time(10**10)
+    if is_reverted:
+        driver.send(OPERATOR, commands.RevertVersion(1, "Its audit always fails."))
+    return driver
+
+
+def test_reverted_turn_without_an_audit_leaves_the_backlog():
+    run_leader(driver := create_driver(), 2 * FAILING_AUDIT_TIMEOUT_MS)
     assert not driver.state.unaudited_turns
+    assert driver.get_settlement(1) == (Outcome.VOIDED, 0, DEPOSIT, 0)
+    assert not driver.state.tickets
+
+
+@pytest.mark.parametrize(
+    ("rules_version", "is_reverted", "is_audit_taken"),
+    [(4, True, True), (5, False, True), (5, True, False)],
+)
+def test_any_other_turn_still_awaits_its_audit(rules_version, is_reverted, is_audit_taken):
+    driver = create_driver(rules_version, is_reverted=is_reverted)
+    run_leader(driver, 2 * FAILING_AUDIT_TIMEOUT_MS, is_audit_taken=is_audit_taken)
+    assert len(driver.state.unaudited_turns) == 1
+
+
+def test_ledger_refuses_an_early_void():
+    driver = create_driver()
+    time_ms = driver.state.time_ms + WINDOW_MS + FAILING_AUDIT_TIMEOUT_MS
+    (command,) = find_reverted_unaudited_turns(driver.state, time_ms)
+    assert get_refusal_code(driver.apply(command)) is not None
+    assert len(driver.state.unaudited_turns) == 1

@@ -25,6 +25,7 @@ _TEMPLATES = {
     "operator_paused": "The operator paused the network.",
     "operator_resumed": "The operator resumed the network.",
     "operator_closed": "The operator closed the network.",
+    "audit_failing": "The turn was reverted, and its audit failed for {timeout_ms} ms.",
     "verdict_overdue": "The network is closed, and no verdict arrived within {timeout_ms} ms.",
     "checks_passed": "The turn was accepted, and the challenge window closed without an upheld "
     "challenge.",

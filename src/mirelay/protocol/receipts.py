@@ -117,5 +117,6 @@ def _describe_evidence(turn: Turn) -> Iterator[str]:
             settlement.outcome is Outcome.VOIDED
             and settlement.reason_code != NETWORK_CLOSED_REASON_CODE
             and turn.refusal is None
+            and turn.version is None
         ):
             yield "Unless the account was excluded, that entry returned its ticket."

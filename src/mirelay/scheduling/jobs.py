@@ -9,7 +9,11 @@ from collections import Counter
 from collections.abc import Collection
 from dataclasses import dataclass, field
 
-from mirelay.ledger.rules.administration import find_overdue_turns
+from mirelay.ledger.rules.administration import (
+    FAILING_AUDIT_TIMEOUT_MS,
+    find_overdue_turns,
+    find_reverted_unaudited_turns,
+)
 from mirelay.ledger.rules.confirmations import can_confirm
 from mirelay.ledger.rules.evaluations import find_unevaluated_turn
 from mirelay.ledger.rules.steering import find_unsteered_turn
@@ -73,6 +77,19 @@ class JobTable:
         if state.rules_version < 5 or time_ms - self._last_contact_ms < timeout_ms:
             return []
         return find_overdue_turns(state, time_ms)[:_MAX_VOIDED_TURN_COUNT]
+
+    def find_unauditable_turns(self, time_ms: int) -> list[VoidTurn]:
+        """Return the reverted turns whose audit has long failed on every online validator."""
+        indexes = self.list_online_validators(time_ms)
+        if not indexes or self._state.closure is not None:
+            return []
+        return [
+            command
+            for command in find_reverted_unaudited_turns(self._state, time_ms)
+            if (item := self._job_states.get(f"{JobKind.AUDIT}-{command.turn_id}"))
+            if time_ms - item.created_ms >= FAILING_AUDIT_TIMEOUT_MS
+            if all(item.claim_counts[index] > _MAX_CLAIM_COUNT for index in indexes)
+        ][:_MAX_VOIDED_TURN_COUNT]
 
     def list_failing_job_ids(self, validator_index: int) -> list[str]:
         """Return the open jobs that the validator took repeatedly without a verdict."""

@@ -203,6 +203,7 @@ class Scheduler:
         commands: list[LeaderCommand] = [
             *{command.turn_id: command for command in expiries}.values(),
             *self.jobs.find_unattended_turns(time_ms),
+            *self.jobs.find_unauditable_turns(time_ms),
             *self.calls.update_calls(time_ms),
         ]
         if not (self._admission.has_vacancy and self.jobs.list_online_validators(time_ms)):

@@ -20,6 +20,8 @@ from mirelay.protocol.network import (
 from mirelay.protocol.reasons import Reason, quote_text
 from mirelay.protocol.records import NETWORK_CLOSED_REASON_CODE, Outcome, Turn, TurnState
 
+FAILING_AUDIT_TIMEOUT_MS = 3_600_000
+
 
 def set_paused(state: LedgerState, request: commands.SetPaused) -> list[Event]:
     require_open_network(state)
@@ -136,6 +138,19 @@ def find_overdue_turns(state: LedgerState, time_ms: int) -> list[commands.VoidTu
     ]
 
 
+def find_reverted_unaudited_turns(state: LedgerState, time_ms: int) -> list[commands.VoidTurn]:
+    """Return the commands that the leader may propose for turns whose audits keep failing."""
+    if state.rules_version < 5:
+        return []
+    reason = Reason("audit_failing", {"timeout_ms": FAILING_AUDIT_TIMEOUT_MS})
+    return [
+        commands.VoidTurn(turn.turn_id, (reason,))
+        for turn in state.unaudited_turns
+        if time_ms >= (turn.window_end_ms or 0) + FAILING_AUDIT_TIMEOUT_MS
+        if turn.version is not None and not state.is_in_lineage(turn.version)
+    ]
+
+
 def void_overdue_turns(state: LedgerState, time_ms: int) -> list[Event]:
     """From rules 5 on, the leader decides, because only it knows whether a validator runs."""
     overdue = find_overdue_turns(state, time_ms) if state.rules_version < 5 else []
@@ -145,17 +160,22 @@ def void_overdue_turns(state: LedgerState, time_ms: int) -> list[Event]:
 def void_turn(state: LedgerState, command: commands.VoidTurn) -> list[Event]:
     if state.rules_version >= 5 and command in find_overdue_turns(state, state.time_ms):
         return _void_overdue_turn(state, command)
+    if command in find_reverted_unaudited_turns(state, state.time_ms):
+        return _void_overdue_turn(state, command, "network_fault")
     turn = state.get_turn(command.turn_id)
     if state.rules_version < 5 or turn.state is not TurnState.TRAINING:
         turn = state.get_open_turn(command.turn_id, TurnState.SUBMITTED)
     return close_turn(state, turn, Outcome.VOIDED, "network_fault", command.reasons)
 
 
-def _void_overdue_turn(state: LedgerState, command: commands.VoidTurn) -> list[Event]:
+def _void_overdue_turn(
+    state: LedgerState, command: commands.VoidTurn, reason_code: str = NETWORK_CLOSED_REASON_CODE
+) -> list[Event]:
     result: list[Event] = []
     for challenge in state.get_challenges(command.turn_id):
         result += close_challenge(challenge, None, command.reasons)
-    return result + _void_turn(state, state.turns[command.turn_id], *command.reasons)
+    turn = state.turns[command.turn_id]
+    return result + close_turn(state, turn, Outcome.VOIDED, reason_code, command.reasons)
 
 
 def _void_turn(state: LedgerState, turn: Turn, reason: Reason) -> list[Event]:

@@ -47,7 +47,7 @@ def close_turn(
         ),
     ]
     can_queue = state.closure is None and turn.account_id not in state.exclusions
-    if can_queue and outcome is Outcome.VOIDED:
+    if can_queue and outcome is Outcome.VOIDED and turn.version is None:
         ticket = Ticket(turn.ticket_number)
         result.append(events.TicketIssued(turn.account_id, ticket))
     return result
