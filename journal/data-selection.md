@@ -25,14 +25,15 @@ A conversation matches if it continues or begins an excluded one, or shares more
 | Option | Fault |
 |---|---|
 | One set of patterns for the state directory | `--exclude 2019` would reach unrelated data, and a reset for one directory would expose another. |
-| Recognize a directory by its inode | It fails on another machine, and file systems reuse the numbers. |
+| Recognize a directory only by its inode | It fails on another machine, and file systems reuse the numbers. |
 | Use the record of any earlier name | Built first. The model-based test failed in 3 of 8 seeds: after two renames, a stale record won. |
 | Rename the record with the directory | A new directory at the old path, which a service may still read, would have no selection. |
 | **Keep the path and the sizes of 16 files. Copy the record after a move, and mark the original as succeeded** | Built. |
 
 The rules of a parent, a subdirectory or a copy apply through a translation of paths. Exclusions always do. Confirmations and `--include` do until the path has its own.
 If a record's directory cannot be found, its exclusions apply at any depth. Its confirmations do not, or a script that replaces its batches would stop.
-So a directory that is renamed and loses most of its sampled files between two commands keeps its exclusions, but is new otherwise.
+A renamed directory that has lost most of its sampled files is recognized by its inode together with its confirmed directories ([F1977](bugs/F1977-renamed-and-replaced-data.md)).
+On another disk, it keeps its exclusions, but is new otherwise.
 
 ## The last check
 

@@ -1,9 +1,12 @@
-"""The record of another DATA directory does not block the current one (F1970)."""
+"""The record of another DATA directory applies only to the same files (F1970, F1976, F1977)."""
 
+import base64
+import json
 import shutil
 
 import pytest
 
+from mirelay.contributor.selections import get_record_key
 from mirelay.contributor.turn_examples import TurnExampleCheck
 from tests.contributor.selection_workspace import pack_ids, try_upload
 from tests.contributor.selection_workspace import workspace as workspace
@@ -47,3 +50,79 @@ async def test_upload_follows_the_new_target_of_a_link(workspace, tmp_path):
     link.unlink()
     link.symlink_to(workspace.root)  # Its confirmations now apply, and they lack `cat/Kids`.
     assert not await try_upload(worker, ids)
+
+
+def confirm_as_release(workspace, root, *directories):
+    names = [base64.b64encode(name).decode() for name in directories]
+    content = {"selection": {"confirmed_directories": names}, "format_version": 1}
+    path = workspace.state.path / f"selection-{get_record_key(root)}.json"
+    path.write_text(json.dumps(content))
+
+
+@pytest.mark.parametrize(
+    ("is_indexed", "has_direct_files"),
+    [
+        (True, True),
+        (True, False),
+        (False, False),
+        pytest.param(
+            False,
+            True,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="F1976: without thumbnails, a record of 0.4.0 looks like that of a rename",
+            ),
+        ),
+    ],
+)
+def test_confirmation_of_version_0_4_0_spares_unrelated_data(
+    workspace, tmp_path, is_indexed, has_direct_files
+):
+    write_photos((camera := tmp_path / "camera") / "cat", [1])
+    if is_indexed:
+        workspace.list_labels(camera)
+    confirm_as_release(workspace, camera, b"cat")
+    write_photos(workspace.root / "cat/2020", [2])
+    if has_direct_files:
+        write_photos(workspace.root / "cat", [3])
+    assert "cat/2020/2.jpg" in workspace.list_labels()
+
+
+def test_confirmation_of_version_0_4_0_applies_to_a_copy(workspace, tmp_path):
+    write_photos((camera := tmp_path / "camera") / "cat", [1])
+    write_photos(camera / "cat/Unconfirmed", [2])
+    workspace.list_labels(camera)
+    confirm_as_release(workspace, camera, b"cat")
+    shutil.copytree(camera, workspace.root)
+    assert set(workspace.list_labels()) == {"cat/1.jpg"}
+
+
+@pytest.mark.parametrize("options", [{"answer": True}, {"include": ["All"]}])
+@pytest.mark.parametrize(
+    "keeps_inode",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="F1977: on another disk, a directory with other files looks like a new one",
+            ),
+        ),
+    ],
+)
+def test_renamed_and_replaced_directory_keeps_its_consent(
+    workspace, tmp_path, options, keeps_inode
+):
+    write_photos(workspace.root / "cat/All", [1, 2, 3])
+    workspace.run_command(**options)
+    move_directory = shutil.move if keeps_inode else shutil.copytree
+    move_directory(workspace.root, new_root := tmp_path / "new")
+    shutil.rmtree(workspace.root, ignore_errors=True)
+    shutil.rmtree(new_root / "cat/All")
+    write_photos(new_root / "cat/All", [4])
+    write_photos(new_root / "cat/Kids", [5])
+    for _ in range(2):
+        assert set(workspace.list_labels(new_root)) == {"cat/All/4.jpg"}

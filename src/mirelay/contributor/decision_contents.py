@@ -24,6 +24,7 @@ from mirelay.contributor.selections import (
     get_data_root,
     get_record_key,
     load_records,
+    read_inode,
     relate_record,
     update_record,
 )
@@ -85,7 +86,8 @@ def _list_rules(records: Mapping[str, DecisionRecord]) -> list[object]:
 def store_origin(directory: StateDirectory, data_path: Path, files: Sequence[PhotoFile]) -> None:
     step = max(1, len(files) // _ORIGIN_SAMPLE_COUNT)
     sample = files[::step][:_ORIGIN_SAMPLE_COUNT] if data_path.is_dir() else ()
-    origin = Origin(bytes(get_data_root(data_path)), {f.path: _get_size(f.stamp) for f in sample})
+    root, sizes = get_data_root(data_path), {f.path: _get_size(f.stamp) for f in sample}
+    origin = Origin(bytes(root), sizes, inode=read_inode(root) if data_path.is_dir() else None)
     update_record(directory, get_record_key(data_path), lambda item: item._replace(origin=origin))
 
 

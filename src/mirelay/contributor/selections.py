@@ -6,6 +6,7 @@ A decision also applies under every other path to the same files (journal/data-s
 import os
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
 
@@ -17,8 +18,10 @@ from msgspec.structs import replace
 from mirelay.contributor.state import StateDirectory, StateError, StateFile
 from mirelay.storage.files import lock_files, write_file_atomically
 from mirelay.tasks.data.selection import DataSelection, Exclusion, RelatedSelection, Review
+from mirelay.tasks.photos.cache import list_indexed_directories
 
 DECISION_FILE_PATTERNS = ("selection-*.json", "review-*.json")
+_SAMPLE_COUNT = 16
 
 
 class Origin(msgspec.Struct, frozen=True):
@@ -27,6 +30,7 @@ class Origin(msgspec.Struct, frozen=True):
     path: bytes
     file_sizes: dict[bytes, int]  # Of a sample, by relative path. They identify a moved directory.
     successor_key: str = ""  # Of the record that has continued this one since a move.
+    inode: tuple[int, int] | None = None  # With its device. A rename keeps it.
 
     def count_matching_files(self, root: Path) -> int:
         count = 0
@@ -147,15 +151,49 @@ def relate_record(key: str, record: DecisionRecord, data_path: Path) -> RelatedS
     if origin is None:
         if _hash_path(_get_unresolved_root(data_path)) == key:
             return RelatedSelection(selection)
-        names = (selection.confirmed_directories or frozenset()) - {b""}
-        count = sum((root / os.fsdecode(name)).is_dir() for name in names)
-        return RelatedSelection(selection, has_unknown_root=2 * count <= len(names))
+        # Version 0.4.0 stored the path only with the thumbnails.
+        paths = (path for path in list_indexed_directories() if _hash_path(path) == key)
+        is_same = _has_confirmed_files(selection, root, next(paths, root))
+        return RelatedSelection(selection, has_unknown_root=not is_same)
     if (origin_path := Path(os.fsdecode(origin.path))).is_relative_to(root):
         return RelatedSelection(selection, inner_prefix=_get_prefix(origin_path, root))
     if origin.matches_directory(root):
         return RelatedSelection(selection)
-    # It may have moved to an unknown location, such as a subdirectory of `root`.
-    return None if origin_path.exists() else RelatedSelection(selection, has_unknown_root=True)
+    if origin_path.exists():
+        return None
+    # File systems reuse inode numbers, so the confirmed directories must match too.
+    is_renamed = origin.inode == read_inode(root) and (
+        not (selection.confirmed_directories or frozenset()) - {b""}
+        or _has_confirmed_files(selection, root, root)
+    )
+    # Otherwise it may have moved to an unknown location, such as a subdirectory of `root`.
+    return RelatedSelection(selection, has_unknown_root=not is_renamed)
+
+
+def read_inode(path: Path) -> tuple[int, int]:
+    """A missing directory has the inode 0."""
+    with suppress(OSError):
+        return (status := path.stat()).st_dev, status.st_ino
+    return 0, 0
+
+
+def _has_confirmed_files(selection: DataSelection, root: Path, original_root: Path) -> bool:
+    """Return whether most confirmed directories have a file of `original_root` in `root` too.
+
+    A directory is confirmed for the files directly in it. Its name alone says little, because each
+    DATA of a classifier has the same classes.
+    """
+
+    def has_common_file(name: str) -> bool:
+        with suppress(OSError), os.scandir(original_root / name) as entries:
+            files = (item for item in entries if item.is_file() and not item.name.startswith("."))
+            sizes = {os.fsencode(f.name): f.stat().st_size for f in islice(files, _SAMPLE_COUNT)}
+            return Origin(b"", sizes).count_matching_files(root / name) > 0
+        return False
+
+    names = sorted((selection.confirmed_directories or frozenset()) - {b""})
+    sample = names[:: max(1, len(names) // _SAMPLE_COUNT)]
+    return 2 * sum(has_common_file(os.fsdecode(name)) for name in sample) > len(sample)
 
 
 def read_decision_stamps(directory: StateDirectory) -> set[tuple[int, int, int]]:
@@ -207,7 +245,7 @@ def lock_review(directory: StateDirectory, data_path: Path) -> Iterator[None]:
 def _copy_record(directory: StateDirectory, key: str, data_path: Path, origin: Origin) -> None:
     new_key, new_origin = (
         get_record_key(data_path),
-        replace(origin, path=bytes(data_path.resolve())),
+        replace(origin, path=bytes(data_path.resolve()), inode=read_inode(data_path)),
     )
     update_record(
         directory, new_key, lambda _: _load_record(directory, key)._replace(origin=new_origin)

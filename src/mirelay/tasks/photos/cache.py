@@ -101,6 +101,15 @@ def remove_obsolete_caches() -> None:
                 remove_cache(path)
 
 
+def list_indexed_directories() -> list[Path]:
+    """Return the directories that have a cache, and have been neither moved nor replaced since."""
+    directories: list[Path | None] = []
+    for path in _get_cache_directory().glob(f"*{_SOURCE_SUFFIX}"):
+        with contextlib.suppress(OSError):
+            directories.append(_locate_source(path.read_bytes()))
+    return [directory for directory in directories if directory]
+
+
 def remove_cache(path: Path) -> None:
     for suffix in (_REPORT_SUFFIX, _SOURCE_SUFFIX, "-wal", "-shm", ""):
         path.with_name(path.name + suffix).unlink(missing_ok=True)
@@ -114,9 +123,15 @@ def _is_obsolete(path: Path) -> bool:
         source = path.with_name(path.name + _SOURCE_SUFFIX).read_bytes()
     except FileNotFoundError:
         return False
+    return _locate_source(source) is None
+
+
+def _locate_source(source: bytes) -> Path | None:
+    directory = Path(os.fsdecode(source.partition(b" ")[2]))
     with contextlib.suppress(OSError):
-        return source != _describe_source(Path(os.fsdecode(source.partition(b" ")[2])))
-    return True
+        if source == _describe_source(directory):
+            return directory
+    return None
 
 
 def _describe_source(directory: Path) -> bytes:
