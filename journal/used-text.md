@@ -13,7 +13,11 @@ Boundaries from a rolling hash would have changed every id and every hash of sec
 
 Windows ignore ASCII's spaces, punctuation and case, so wrapping or quoting changes nothing. The signatures use the photos' file, so an undone turn releases its text.
 
-A used example that is still in the dataset is compared only with examples that were added later. Otherwise the repeated phrases of an unchanged collection would use it up.
+Each load compares all examples with all used ones. A window, reply or first exchange that more than 4 different examples share is boilerplate, and is ignored. Otherwise a footer
+would use up a collection. Telling old examples from later ones failed at that ([F1973](bugs/F1973-boilerplate-uses-up-a-collection.md)).
+
+Text that occurs earlier in the dataset, and a conversation that another one continues, are not trained on ([F1974](bugs/F1974-edited-copy-in-the-data.md)). Such duplicates do not
+count towards those 4, so many backups of one file are no boilerplate.
 
 A window that contains the edit itself is not found, and neither is one across the border of two reordered paragraphs. A few words there can be trained twice.
 Text that 0.4.0 used gets its signatures at the first load after the upgrade, so an edit before that load still makes it new.

@@ -153,6 +153,80 @@ def test_continued_or_edited_conversation_stays_used(chat, name):
     assert ["Hello" in chat.task._tokenizer.decode(row.tolist()) for row in tokens] == [True]
 
 
+CLOSING_REPLY = create_text(2, 1, 12)
+
+
+@pytest.mark.parametrize("event", ["upgrade", "other data", "removal of used examples"])
+@pytest.mark.parametrize("kind", ["closing reply", "greeting", "footer"])
+def test_boilerplate_does_not_make_other_examples_used(chat, kind, event):
+    """F1973"""
+
+    def write_examples(indices):
+        for index in indices:
+            reply = create_text(100 + index, 1, 12)
+            if kind == "footer":
+                (chat.data / f"{index}.md").write_text(f"{reply} {CLOSING_REPLY}")
+                continue
+            messages = ("Hi", reply, "Thanks", CLOSING_REPLY)
+            if kind == "greeting":
+                messages = ("Hi", "Yes", "Tell me", reply)[: 4 if index else 2]
+            write_records(chat.data / f"{index}.jsonl", create_conversation(*messages))
+
+    def remove_files(pattern):
+        for path in chat.data.glob(pattern):
+            path.unlink()
+
+    write_examples([0])
+    if event == "upgrade":
+        chat.use_examples_as_release(TextFormat.CREDENTIALS)
+    else:
+        chat.use_examples()
+        remove_files("0.*")
+    if event == "other data":
+        (chat.data / "other.md").write_text(TEXT)
+        chat.count_unused()
+        remove_files("other.md")
+        write_examples([0])
+    write_examples(range(1, 21))
+    assert [chat.count_unused() for _ in range(2)] == [20, 20]
+
+
+def test_used_sequence_keeps_its_neighbors_unused(tmp_path, monkeypatch):
+    """F1973: the windows of sparse text extend into the adjacent sequences."""
+    contribution = Contribution("next-byte", load_task("next-byte", {}), tmp_path, monkeypatch)
+    (contribution.data / "notes.md").write_text(TEXT.replace(" ", " " * 20))
+    example_count = contribution.count_unused()
+    contribution.use_examples(50)
+    contribution.signatures_path.unlink()
+    assert contribution.count_unused() == example_count - 50
+
+
+@pytest.mark.parametrize("copy_count", [1, 12])
+def test_edited_copies_in_the_data_are_read_once(contribution, copy_count):
+    """F1974"""
+    (contribution.data / "draft.md").write_text(TEXT)
+    (contribution.data / "identical.md").write_text(TEXT)
+    example_count = contribution.count_unused()
+    assert example_count == len(contribution.select_examples()[0])
+    for index in range(copy_count):
+        (contribution.data / f"final-{index}.md").write_text(f"{'I' * (index + 1)}.\n\n{TEXT}")
+    assert example_count <= contribution.count_unused() <= example_count + 2 * copy_count
+    used_words = contribution.use_examples(example_count // 2)
+    (contribution.data / "draft.md").unlink()
+    (contribution.data / "identical.md").unlink()
+    assert used_words.isdisjoint(contribution.use_examples())
+
+
+def test_daily_exports_of_one_conversation_are_read_once(chat):
+    """F1974"""
+    messages = [text for index in range(8) for text in ("Go", create_text(index, 1, 1))]
+    exports = (create_conversation(*messages[:count]) for count in range(2, 17, 2))
+    write_records(chat.data / "chats.jsonl", *exports)
+    assert (len(chat.select_examples()[0]), chat.count_unused()) == (8, 1)
+    assert chat.use_examples() >= set(messages[1::2])
+    assert chat.count_unused() == 0
+
+
 def test_recording_with_a_corrected_transcript_stays_used(tmp_path, monkeypatch):
     task = import_speech(tmp_path, language="German")[0].task
     (directory := tmp_path / "contributor").mkdir()

@@ -16,10 +16,16 @@ from mirelay.tasks.task import Dataset, ExampleIds, IdentifiedDataset, Indices
 
 
 @runtime_checkable
+class OverlapComparison(ComparableDataset, Protocol):
+    def find_duplicates(self) -> Indices:
+        """Return the indices of the examples whose whole text the other examples have too."""
+
+
+@runtime_checkable
 class OverlappingDataset(Protocol):
     """A dataset of text, whose examples can repeat parts of each other."""
 
-    def create_comparison(self) -> ComparableDataset: ...
+    def create_comparison(self) -> OverlapComparison: ...
 
 
 class _BatchComparison:
@@ -53,6 +59,8 @@ def find_used_copies(
 ) -> ExampleIds:
     """Return the ids of the copies in `dataset` that `used_ids` lacks.
 
+    For text, they include the duplicates within `dataset`, so that one turn reads no text twice.
+
     `earlier_datasets` are the same files in the earlier text formats, if those can differ. They
     are read only while a used id has no signature.
     Afterwards, `path` has the signatures of `used_ids`, `pending_ids` and `dataset`.
@@ -72,22 +80,15 @@ def find_used_copies(
         is_unknown = np.isin(earlier_ids := list_example_ids(earlier), unknown_ids)
         if is_unknown.any() and (other := _create_comparison(earlier, compares_batches)):
             kept = np.concatenate([kept, _create_records(earlier_ids, other)[is_unknown]])
-
-    def find_copied_ids(candidates: NDArray[np.void]) -> ExampleIds:
-        signatures = candidates["signature"][np.isin(candidates["id"], used_ids)]
-        if len(signatures) == 0:  # The search would read every signature again.
-            return used_ids[:0]
-        return np.setdiff1d(ids[comparison.find_copies(signatures)], used_ids)
-
-    copied_ids = find_copied_ids(kept)
-    if isinstance(dataset, OverlappingDataset) and len(new_ids := np.setdiff1d(ids, stored["id"])):
-        # An edited copy can lie beside its original. Without a record, it is new at each call.
-        new_copied_ids = np.intersect1d(find_copied_ids(records), new_ids)
-        records = records[~np.isin(ids, new_copied_ids)]
-        copied_ids = np.union1d(copied_ids, new_copied_ids)
+    candidates, indices = kept, np.zeros(0, np.int64)
+    if isinstance(comparison, OverlapComparison):  # An edited copy can lie beside its original.
+        candidates, indices = np.concatenate([kept, records]), comparison.find_duplicates()
+    signatures = candidates["signature"][np.isin(candidates["id"], used_ids)]
+    if len(signatures):  # The search reads every signature again.
+        indices = np.union1d(indices, comparison.find_copies(signatures))
     np.save(buffer := io.BytesIO(), np.concatenate([kept, records]))
     write_file_atomically(path, buffer.getvalue(), mode=0o600)
-    return copied_ids
+    return np.setdiff1d(ids[indices], used_ids)
 
 
 def _create_comparison(dataset: Dataset, compares_batches: bool) -> ComparableDataset | None:

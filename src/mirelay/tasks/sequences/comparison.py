@@ -1,8 +1,9 @@
 """Recognizes the examples of `chat` and `speech` that repeat used ones (journal/used-text.md)."""
 
 import os
+from collections import Counter
 from collections.abc import Callable, Sequence
-from itertools import compress
+from itertools import compress, pairwise
 from pathlib import PurePath
 
 import numpy as np
@@ -13,7 +14,8 @@ from mirelay.tasks.sequences.examples import Example, FileExample
 from mirelay.tasks.sequences.name_ids import compute_name_ids
 from mirelay.tasks.task import Indices
 from mirelay.tasks.text.passages import (
-    PassageIndex,
+    MAX_CONTEXT_COUNT,
+    PassageComparison,
     normalize_passage,
     pack_signatures,
     unpack_signatures,
@@ -28,7 +30,8 @@ class SequenceComparison:
 
     A recording repeats one with the same audio, or whose name, length and transcript it has in
     another format. A conversation repeats one that it continues, or whose long reply it has.
-    Plain text repeats any example that it overlaps.
+    Plain text repeats any example that it overlaps. A greeting, closing reply or footer that many
+    different examples share is ignored.
     """
 
     def __init__(
@@ -40,9 +43,14 @@ class SequenceComparison:
         # The hashes under which another signature may describe a part of an example.
         part_hashes: list[int] = []
         part_indices: list[int] = []
+        contexts = set[tuple[int, int]]()
+        continued_hashes: list[int] = []
         is_text = np.array([_is_plain_text(example) for example in examples])
         for position in np.flatnonzero(~is_text).tolist():
-            own_hashes, prefix_hashes = self._hash_record(example := examples[position])
+            example = examples[position]
+            own_hashes, prefix_hashes, own_contexts = self._hash_record(example)
+            contexts.update(own_contexts)
+            continued_hashes += prefix_hashes
             searched_hashes = own_hashes + prefix_hashes
             if isinstance(example, FileExample) and len(example.samples):
                 text = normalize_passage(self._decode_text(example.tokens))
@@ -53,12 +61,16 @@ class SequenceComparison:
             self._hashes[indices[position]] = np.resize(np.array(own_hashes, "u8"), _HASH_COUNT)
             part_hashes += searched_hashes
             part_indices += [indices[position]] * len(searched_hashes)
-        self._part_hashes = np.array(part_hashes, np.uint64)
-        self._part_indices = np.array(part_indices, np.int64)
+        counts = Counter(value for value, _ in contexts)
+        is_specific = np.array([counts[value] <= MAX_CONTEXT_COUNT for value in part_hashes], bool)
+        self._part_hashes = np.array(part_hashes, np.uint64)[is_specific]
+        self._part_indices = np.array(part_indices, np.int64)[is_specific]
+        self._continued_hashes = np.array(continued_hashes, np.uint64)
         # An example's first token is the last one of the previous example.
         texts = (self._decode_text(item.tokens[1:]) for item in compress(examples, is_text))
-        self._passages, self._text_indices = PassageIndex(texts, _WINDOW_LENGTH), indices[is_text]
-        self._hashes[self._text_indices] = self._passages.compute_hashes(_HASH_COUNT)
+        self._passages = PassageComparison(texts, _WINDOW_LENGTH, _HASH_COUNT)
+        self._text_indices = indices[is_text]
+        self._hashes[self._text_indices] = self._passages.hashes
 
     def read_signatures(self) -> NDArray[np.void]:
         return pack_signatures(self._hashes)
@@ -67,19 +79,35 @@ class SequenceComparison:
         hashes = unpack_signatures(signatures)
         return np.union1d(
             self._part_indices[np.isin(self._part_hashes, hashes)],
-            self._text_indices[self._passages.find_passages(hashes)],
+            self._text_indices[self._passages.find_passages(signatures)],
         )
 
-    def _hash_record(self, example: Example) -> tuple[list[int], list[int]]:
-        """Return the hashes of its signature, and those of each prefix that ends with a reply."""
+    def find_duplicates(self) -> Indices:
+        """Return the conversations that another one continues, and text that occurs earlier."""
+        return np.union1d(
+            np.flatnonzero(np.isin(self._hashes[:, 0], self._continued_hashes)),
+            self._text_indices[self._passages.is_duplicate],
+        )
+
+    def _hash_record(self, example: Example) -> tuple[list[int], list[int], list[tuple[int, int]]]:
+        """Return the hashes of its signature, and those of each prefix that ends with a reply.
+
+        The third list pairs each of them with the hash of its context: a reply with the prefix that
+        it ends, and a prefix with the next one.
+        """
         if len(example.samples):
-            return [_hash_bytes(example.samples.tobytes())], []
+            return [_hash_bytes(example.samples.tobytes())], [], []
         edges = np.flatnonzero(np.diff(example.is_target, prepend=False, append=False))
         spans = edges.reshape(-1, 2)
         prefixes = [_hash_bytes(example.tokens[:stop].tobytes()) for _, stop in spans]
         replies = (normalize_passage(self._decode_text(example.tokens[a:b])) for a, b in spans)
-        long_replies = [_hash_bytes(reply) for reply in replies if len(reply) >= _WINDOW_LENGTH]
-        return [prefixes[-1], *long_replies], prefixes[:-1]
+        contexts = [
+            (_hash_bytes(reply), prefix)
+            for reply, prefix in zip(replies, prefixes, strict=True)
+            if len(reply) >= _WINDOW_LENGTH
+        ]
+        own_hashes = [prefixes[-1], *(reply_hash for reply_hash, _ in contexts)]
+        return own_hashes, prefixes[:-1], [*contexts, *pairwise(prefixes)]
 
     def _decode_text(self, tokens: NDArray[np.int32]) -> bytes:
         """A boundary between two examples can split a character."""

@@ -14,7 +14,7 @@ from mirelay.tasks.data.packs import read_pack_tensors
 from mirelay.tasks.task import Batch, ExampleIds, Indices, TaskError
 from mirelay.tasks.text.files import MAX_TEXT_BYTES, TEXT_SUFFIXES, scan_text_files
 from mirelay.tasks.text.formats import TextFormat, is_format_at_least
-from mirelay.tasks.text.passages import PassageIndex, pack_signatures, unpack_signatures
+from mirelay.tasks.text.passages import PassageComparison, pack_signatures
 from mirelay.tasks.text.personal_data import remove_personal_data
 
 Sequences: TypeAlias = NDArray[np.uint8]  # Shape (examples, sequence_length).
@@ -50,7 +50,7 @@ class TextDataset:
         return self._ids
 
     def create_comparison(self) -> "_TextComparison":
-        return _TextComparison(self._sequences, self._text_order)
+        return _TextComparison(self._sequences, self._text_order, self.file_stamps is None)
 
     def get_byte_sequences(self, indices: Indices) -> Sequences:
         return self._sequences[indices]
@@ -68,19 +68,25 @@ class TextDataset:
 class _TextComparison:
     """A `ComparableDataset`. `text_order` has the indices of `sequences` as the files have them."""
 
-    def __init__(self, sequences: Sequences, text_order: Indices) -> None:
+    def __init__(self, sequences: Sequences, text_order: Indices, is_pack: bool) -> None:
         passages = (sequences[index].tobytes() for index in text_order)
-        self._passages, self._text_order = PassageIndex(passages, _WINDOW_LENGTH), text_order
         hash_count = min(max(sequences.shape[1] // _WINDOW_LENGTH, 2), _MAX_HASH_COUNT)
+        self._passages = PassageComparison(passages, _WINDOW_LENGTH, hash_count)
+        self._text_order, self._is_pack = text_order, is_pack
         self._hashes = np.empty((len(sequences), hash_count), np.uint64)
-        self._hashes[text_order] = self._passages.compute_hashes(hash_count)
+        self._hashes[text_order] = self._passages.hashes
 
     def read_signatures(self) -> NDArray[np.void]:
         return pack_signatures(self._hashes)
 
     def find_copies(self, signatures: NDArray[np.void]) -> Indices:
-        positions = self._passages.find_passages(unpack_signatures(signatures))
-        return np.unique(self._text_order[positions])
+        return np.unique(self._text_order[self._passages.find_passages(signatures)])
+
+    def find_duplicates(self) -> Indices:
+        """One sequence can have several positions, of which the first is no duplicate."""
+        if self._is_pack:  # It does not have the text's order.
+            return self._text_order[:0]
+        return np.setdiff1d(self._text_order, self._text_order[~self._passages.is_duplicate])
 
 
 def load_text(path: Path, sequence_length: int) -> TextDataset:

@@ -1,5 +1,6 @@
 """Finds used text at any offset, so that it stays used after an edit (journal/used-text.md)."""
 
+import functools
 import string
 from collections.abc import Iterable, Iterator
 
@@ -7,6 +8,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from mirelay.tasks.task import Indices
+
+# A phrase or reply in more different examples than this is boilerplate, and no sign of a copy.
+MAX_CONTEXT_COUNT = 4
 
 # Wrapping, indentation, punctuation and the case of ASCII letters do not make text new.
 _IGNORED_BYTES = bytes(value for value in range(128) if not bytes([value]).isalnum())
@@ -37,24 +41,12 @@ class PassageIndex:
 
     def compute_hashes(self, window_count: int) -> NDArray[np.uint64]:
         """Return a row for each passage. The windows of a short one include its neighbors' text."""
+        return self._hash_windows(self._compute_starts(window_count))
+
+    def _compute_starts(self, window_count: int) -> Indices:
         first, last = self._offsets[:-1], self._offsets[1:] - self._window_length
         starts = np.linspace(first, last, window_count, axis=1).astype(np.int64)
-        return self._hash_windows(starts.clip(0, self._window_count - 1))
-
-    def find_passages(self, hashes: NDArray[np.uint64]) -> Indices:
-        """Return the positions of the passages that overlap a window with one of `hashes`."""
-        hashes = np.unique(hashes)
-        is_occupied = np.zeros(1 << (64 - int(_BUCKET_SHIFT)), np.bool_)
-        is_occupied[hashes >> _BUCKET_SHIFT] = True
-        depth_changes = np.zeros(len(self._offsets) + 1, np.int64)
-        for index, values in enumerate(self.iterate_window_hashes()):
-            starts = index * _CHUNK_LENGTH + np.arange(len(values))
-            is_candidate = is_occupied[values >> _BUCKET_SHIFT]
-            starts, values = starts[is_candidate], values[is_candidate]
-            starts = starts[hashes.take(hashes.searchsorted(values), mode="clip") == values]
-            np.add.at(depth_changes, self._offsets.searchsorted(starts, "right") - 1, 1)
-            np.add.at(depth_changes, self._offsets.searchsorted(starts + self._window_length), -1)
-        return np.flatnonzero(depth_changes.cumsum()[: len(self._offsets) - 1])
+        return starts.clip(0, self._window_count - 1)
 
     def iterate_window_hashes(self) -> Iterator[NDArray[np.uint64]]:
         """Yield the hash at each offset, in chunks."""
@@ -70,6 +62,64 @@ class PassageIndex:
             values = (values ^ self._words[starts + offset]) * _MULTIPLIER
             values ^= values >> np.uint64(32)
         return values
+
+
+class PassageComparison(PassageIndex):
+    """Its results are positions of passages, and depend only on their current text."""
+
+    def __init__(self, passages: Iterable[bytes], window_length: int, hash_count: int) -> None:
+        super().__init__(passages, window_length)
+        self._starts = self._compute_starts(hash_count)
+        self.hashes = self._hash_windows(self._starts)
+
+    @functools.cached_property
+    def is_duplicate(self) -> NDArray[np.bool_]:
+        """Whether each passage repeats earlier text as a whole, at any offset."""
+        hashes, ranks = np.unique(self.hashes.ravel(), return_inverse=True)
+        first_starts = np.full(len(hashes), self._window_count)
+        for starts, found_ranks in self._iterate_matches(hashes):
+            np.minimum.at(first_starts, found_ranks, starts)
+        shifts = self._starts - first_starts[ranks].reshape(self._starts.shape)
+        is_duplicate: NDArray[np.bool_] = ((shifts > 0) & (shifts == shifts[:, :1])).all(axis=1)
+        return is_duplicate
+
+    def find_passages(self, signatures: NDArray[np.void]) -> Indices:
+        """Return the passages that have one of `signatures`, or overlap one of its windows.
+
+        A window that recurs in many different passages, such as a footer, identifies none.
+        """
+        hashes = np.unique(unpack_signatures(signatures))
+        counts = np.zeros(len(hashes), np.int64)
+        for starts, ranks in self._iterate_matches(hashes):
+            first, last = self._locate_windows(starts)
+            np.add.at(counts, ranks[~(self.is_duplicate[first] | self.is_duplicate[last])], 1)
+        is_equal = np.isin(pack_signatures(self.hashes), signatures)
+        own_starts = np.unique(self._starts[is_equal])  # They can extend into unused neighbors.
+        depth_changes = np.zeros(len(self._offsets), np.int64)
+        for starts, _ in self._iterate_matches(hashes[counts <= MAX_CONTEXT_COUNT]):
+            low, high = own_starts.searchsorted([starts[0], starts[-1] + 1])
+            first, last = self._locate_windows(np.setdiff1d(starts, own_starts[low:high]))
+            np.add.at(depth_changes, first, 1)
+            np.add.at(depth_changes, last + 1, -1)
+        return np.flatnonzero(is_equal | (depth_changes.cumsum()[:-1] > 0))
+
+    def _locate_windows(self, starts: Indices) -> tuple[Indices, Indices]:
+        """Return the first and the last passage of each window."""
+        borders = self._offsets[1:-1]
+        last_offsets = starts + self._window_length - 1
+        return borders.searchsorted(starts, "right"), borders.searchsorted(last_offsets, "right")
+
+    def _iterate_matches(self, hashes: NDArray[np.uint64]) -> Iterator[tuple[Indices, Indices]]:
+        """Yield the ascending starts of windows with one of the sorted `hashes`, and its index."""
+        if not (len(hashes) and len(self.hashes)):
+            return
+        is_occupied = np.zeros(1 << (64 - int(_BUCKET_SHIFT)), np.bool_)
+        is_occupied[hashes >> _BUCKET_SHIFT] = True
+        for index, values in enumerate(self.iterate_window_hashes()):
+            offsets = np.flatnonzero(is_occupied[values >> _BUCKET_SHIFT])
+            ranks = hashes.searchsorted(values[offsets])
+            if (is_match := hashes.take(ranks, mode="clip") == values[offsets]).any():
+                yield index * _CHUNK_LENGTH + offsets[is_match], ranks[is_match]
 
 
 def pack_signatures(hashes: NDArray[np.uint64]) -> NDArray[np.void]:
