@@ -16,4 +16,6 @@ Four such small counts in a row end the larger sample.
 
 **Cost.** While the larger sample lasts, a weak turn is measured twice, and its score can still come from an outdated gradient. Noise gets a second chance of about 2% to reach level 5.
 
-**Test.** The last one of `tests/validator/test_sample_size.py`.
+**Still open.** A turn below level 5 on its own gradient is scored on the shared one, which can be outdated. In the reproduction of F1801, the first four turns after a rotation to 262,144 examples earned 0, 0, 42 and 0.
+
+**Tests.** The last two of `tests/validator/test_sample_size.py`. The second is an expected failure.

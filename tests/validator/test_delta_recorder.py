@@ -170,3 +170,30 @@ async def test_zero_rows_of_release_0_4_are_repaired_and_the_others_are_kept(cha
     chain.lost_versions = ()
     assert not await chain.recorder.retry_versions(40, chain.metric)
     assert set(chain.read_versions) >= set(range(41))
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "UPDATE deltas SET weights_hash = CAST(x'e1' AS TEXT) WHERE version = 4",
+        "ALTER TABLE deltas RENAME COLUMN weights_hash TO weights_hasi",
+    ],
+)
+async def test_damaged_text_is_not_mistaken_for_a_full_disk(chain, statement):
+    """F1963: both raise `OperationalError`, so the file was kept, and every start failed."""
+    deltas = chain.append_versions(4)
+    await chain.start_auditor()
+    with closing(sqlite3.connect(chain.path, isolation_level=None)) as database:
+        database.execute(statement)
+    with pytest.raises(OSError, match=r"UTF-8|no such column"):
+        await chain.start_auditor()
+    assert await chain.score_delta(await chain.start_auditor(), deltas[1]) == 0
+
+
+async def test_full_disk_keeps_the_file(chain):
+    await chain.start_auditor()
+    with pytest.raises(OSError, match="full"), chain.recorder.open_history(chain.metric) as history:
+        history._database.executescript(
+            "PRAGMA max_page_count = 1; INSERT INTO seeds VALUES (1, zeroblob(1000000))"
+        )
+    assert chain.path.exists()

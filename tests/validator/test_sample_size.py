@@ -107,3 +107,27 @@ async def test_long_turn_that_its_own_gradient_measures_ignores_an_outdated_larg
         RecipeSettings(optimizer="adamw", learning_rate=0.01, batch_size=64),
     )
     assert (report.score_micros > 0, report.example_count) == (True, 256)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="F1962: a weak turn uses the shared gradient"
+)
+async def test_weak_long_turn_is_not_scored_on_an_outdated_gradient(tmp_path):
+    chain = AuditedChain([256] * 4, PayOutlook(True, 256, 8192))
+    model, ledger = chain.model, RandomChain(tmp_path)
+    ledger.metric = model.metric
+    auditor = await ledger.start_auditor()
+    turn, _ = ledger.append_delta(ledger.draw_delta())
+    limits, versions = (
+        SimpleNamespace(slope_deviation=0, step_count=16),
+        (model.head, model.train_child()),
+    )
+    recipe = RecipeSettings(optimizer="adamw", learning_rate=0.01, batch_size=64)
+    gradient = await chain.create_cache().get_audit_gradient(chain, 4)
+    current, outdated = [
+        await auditor.audit_turn(turn, chain, versions, limits, model.metric, item, recipe)
+        for item in (gradient, gradient._replace(calibrated=0 * gradient.calibrated))
+    ]
+    if not current.score_micros:
+        pytest.fail("The turn scores 0 on a current gradient too.")
+    assert outdated.score_micros > 0

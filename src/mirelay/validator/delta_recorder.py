@@ -103,8 +103,7 @@ class DeltaRecorder:
                 history = self._history = DeltaHistory(count, seed, self._path)
             yield history
         except sqlite3.DatabaseError as error:
-            # `OperationalError` includes a full disk. Another caller can have replaced `history`.
-            if not isinstance(error, sqlite3.OperationalError) and history is self._history:
+            if _is_damage(error) and history is self._history:  # Another caller can replace it.
                 self._history = None
                 delete_database(self._path)
             raise OSError(f"{self._path}: {error}") from error
@@ -171,3 +170,9 @@ class DeltaRecorder:
 
         await asyncio.to_thread(add_delta)
         return True
+
+
+def _is_damage(error: sqlite3.DatabaseError) -> bool:
+    """A full or failing disk has its own error code. Undecodable text has no code."""
+    code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR)
+    return not isinstance(error, sqlite3.OperationalError) or code == sqlite3.SQLITE_ERROR
