@@ -17,7 +17,7 @@ revokes the content. It runs before every load, so it also completes the decisio
 | Recording | The hash of its samples, and [one of its name and length](bugs/F1915-converted-recording.md) |
 | Text file | The hashes of [64 passages](bugs/F1916-branch-escapes-exclusion.md) |
 
-A conversation matches if it continues or begins an excluded one, or shares more than a greeting with it.
+A conversation matches if it continues or begins an excluded one, or shares more than a greeting or a [saved prompt](bugs/F1979-saved-prompt-excludes-all.md) with it.
 `--exclude` of a directory of duplicates now excludes the originals. That is the price of covering a Takeout's albums.
 
 ## Other paths
@@ -38,7 +38,7 @@ On another disk, it keeps its exclusions, but is new otherwise.
 ## The last check
 
 `TurnExampleCheck` runs before an upload and a submission, and at least 0.5 s apart while either is retried. It asks whether a new load would yield all of the
-turn's examples. It omits that load if the exclusions and the stamps of those examples' files are unchanged. That shortcut reads no Takeout sidecar.
+turn's examples. An example that has only been continued [counts too](bugs/F1978-appended-text-withdraws-turns.md). It omits that load if the exclusions and the stamps of those examples' files are unchanged. That shortcut reads no Takeout sidecar.
 
 ## Costs
 

@@ -10,6 +10,6 @@ These three limits were chosen by argument.
 
 **Rejected.** Storing every passage would also cover short excerpts, but grows with the excluded text.
 
-**Cost.** Excluding one conversation excludes all that start with the same long prompt, and they are listed. With any exclusion, each load hashes all text files once more.
+**Cost.** Excluding one conversation excludes all that start with the same long prompt, and they are listed ([F1979](F1979-saved-prompt-excludes-all.md) limits that). With any exclusion, each load hashes all text files once more.
 
 **Tests.** The last two of `tests/contributor/test_edited_copies.py`.

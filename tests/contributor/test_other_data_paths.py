@@ -17,10 +17,10 @@ from tests.tasks.photo_files import write_photos
 async def test_upload_follows_a_removed_or_restored_earlier_data(
     workspace, tmp_path, monkeypatch, is_removed
 ):
-    def load_limited_examples(check, ids):
+    def load_limited_examples(check, ids, trainer):
         load_calls.append(ids)
         assert len(load_calls) < 5, "The check reloads DATA without end."
-        return load_examples(check, ids)
+        return load_examples(check, ids, trainer)
 
     load_calls, load_examples = [], TurnExampleCheck._load_examples
     monkeypatch.setattr(TurnExampleCheck, "_load_examples", load_limited_examples)

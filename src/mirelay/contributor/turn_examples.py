@@ -68,22 +68,31 @@ class TurnExampleCheck:
                 if self._is_current(approval, ids):
                     self._approval = approval
                     return
-            approval = self._load_examples(ids)
+            approval = self._load_examples(ids, trainer)
             while approval.selection != self._read_selection():  # It changed during the load.
-                approval = self._load_examples(ids)
+                approval = self._load_examples(ids, trainer)
             if not np.isin(ids, approval.ids).all():
                 raise SelfCheckError("You have excluded, changed or removed one of its examples.")
             self._approval = approval
         except (TaskError, OSError) as error:
             raise SelfCheckError(f"Its examples are no longer selected: {error}") from error
 
-    def _load_examples(self, ids: ExampleIds) -> _Approval:
+    def _load_examples(self, ids: ExampleIds, trainer: Trainer | None) -> _Approval:
         task = load_pinned_task(self._task, None)
         selection = self.refresh_selection()
         with selection.activate():
             stamps = read_data_stamps(self._task, self._data_path)
             dataset = getattr(task, "load_contributed_dataset", task.load_dataset)(self._data_path)
-        return _approve_examples(ids, dataset, selection, stamps)
+        approval = _approve_examples(ids, dataset, selection, stamps)
+        # The last example of a growing file, or a continued conversation, has got another id.
+        if (
+            trainer is not None
+            and len(missing_ids := np.setdiff1d(ids, approval.ids))
+            and hasattr(dataset, "continues_examples")
+            and dataset.continues_examples(trainer.dataset, missing_ids)
+        ):
+            return msgspec.structs.replace(approval, ids=ids)
+        return approval
 
     def _read_directory_stamps(self) -> dict[str, int] | None:
         """They change with each new photo, and cost far less than a scan. Other files can grow."""

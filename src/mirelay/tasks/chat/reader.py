@@ -1,6 +1,7 @@
 """Reads conversations and plain text. Importing this module does not import torch."""
 
 import re
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -14,7 +15,7 @@ from mirelay.tasks.chat.conversations import (
     parse_content,
     parse_conversation,
 )
-from mirelay.tasks.data.selection import get_active_review
+from mirelay.tasks.data.selection import compute_content_id, get_active_review
 from mirelay.tasks.photos.decoding import SkipReason
 from mirelay.tasks.pretrained.extras import require_extras
 from mirelay.tasks.sequences.examples import (
@@ -22,6 +23,7 @@ from mirelay.tasks.sequences.examples import (
     ExampleReader,
     UnusableError,
     has_json_records,
+    hash_prefixes,
     iterate_json_records,
     normalize_record,
     read_text,
@@ -41,6 +43,7 @@ _TEXT_EXAMPLE_LENGTH = 128  # The 100 examples of a turn then need about 10,000 
 _MAX_KEPT_CONVERSATION_COUNT = 64
 # In characters: of a user's messages, and of all. A greeting and its reply are shorter.
 _MIN_IDENTIFYING_PROMPT_LENGTH, _MIN_IDENTIFYING_LENGTH = 32, 256
+_MAX_BRANCH_COUNT = 16  # An opening with more different next exchanges is a saved prompt.
 # A template splits a message at such a tag, as in `content.split('</think>')`, or tests for it.
 _TEMPLATE_TAG = re.compile(
     r"""(?:split|with)\(\s*["'](</[\w|]+>)["']|["'](</[\w|]+>)["']\s+(?:not\s+)?in\b"""
@@ -57,8 +60,22 @@ class ChatReader(ExampleReader):
         matches = _TEMPLATE_TAG.findall(read_chat_template(options.processor_file))
         self._template_tags = sorted(set(map("".join, matches)))
         self.first_conversations: list[list[Message]] = []
+        # By the id of an excluded opening: the hashes of its different continuations.
+        self._branches = defaultdict[bytes, set[bytes]](set)
+        self._saved_prompt_ids: set[bytes] = set()
 
     def _read_files(self, paths: list[Path]) -> None:
+        skipped_count = len(self.skipped_items)
+        self._read_each_file(paths)
+        ids = {key for key, items in self._branches.items() if len(items) > _MAX_BRANCH_COUNT}
+        if ids != self._saved_prompt_ids:  # Their conversations were refused as branches.
+            self._saved_prompt_ids, self._byte_count = ids, 0
+            del self.skipped_items[skipped_count:]
+            for collection in (self.examples, self.locations, self.first_conversations):
+                collection.clear()
+            self._read_each_file(paths)
+
+    def _read_each_file(self, paths: list[Path]) -> None:
         for path in paths:
             with self._skip_if_unusable(path):
                 if not has_json_records(path, text := read_text(path)):
@@ -88,7 +105,7 @@ class ChatReader(ExampleReader):
             raise UnusableError(f"may contain {PERSONAL_DATA}")
         dialogue = [item for item in messages if item.role != "system"]
         contents = [item.content.strip() for item in dialogue]
-        self._check_exclusion(contents, _count_identifying_messages(dialogue))
+        self._check_branch(contents, _count_identifying_messages(dialogue))
         for tag in self._template_tags if is_format_at_least(TextFormat.PROSE) else ():
             if any(tag in message.content for message in messages):
                 raise UnusableError(f"contains {tag}, which the model's chat template rewrites")
@@ -105,6 +122,23 @@ class ChatReader(ExampleReader):
             self.first_conversations.append(trimmed)
         if is_cut:
             raise UnusableError(f"only the part after the first {self._options.max_length} tokens")
+
+    def _check_branch(self, contents: Sequence[str], opening_count: int | None) -> None:
+        """Refuse a conversation that shares its opening with an excluded one.
+
+        If that is a saved prompt, they must share the next two messages too.
+        """
+        if opening_count is None:
+            self._check_exclusion(contents)
+            return
+        prefixes, longer_count = hash_prefixes(contents), opening_count + 2
+        opening_id = compute_content_id(b"opening", prefixes[opening_count - 1])
+        self.content_ids[self._get_location()].add(opening_id)
+        self._check_exclusion(contents, longer_count)
+        if opening_id in get_active_review().excluded_ids:
+            self._branches[opening_id].update(prefixes[longer_count - 1 : longer_count])
+            if opening_id not in self._saved_prompt_ids:
+                raise UnusableError(SkipReason.REVIEWED)
 
     def _encode_conversation(self, messages: Sequence[Message]) -> tuple[Example, bool]:
         """Also return whether `max_length` has removed a part of a reply."""

@@ -1,6 +1,8 @@
 """A dataset of tokenized examples, and its pack, which is one safetensors file."""
 
+from collections import defaultdict
 from collections.abc import Callable, Iterable
+from itertools import compress
 from pathlib import Path
 
 import numpy as np
@@ -60,6 +62,29 @@ class SequenceDataset:
     def create_comparison(self) -> SequenceComparison:
         examples = [self._examples[index] for index in self._file_order]
         return SequenceComparison(examples, self._file_order, self._decode)
+
+    def continues_examples(self, earlier: "SequenceDataset", ids: ExampleIds) -> bool:
+        """Return whether each of `ids` is in `earlier`, and begins an example of this dataset."""
+        examples_by_start = defaultdict[int, list[Example]](list)
+        for example in self._examples:
+            if not len(example.samples):
+                examples_by_start[example.tokens[0]].append(example)
+        prefixes = compress(earlier._examples, np.isin(earlier._ids, ids))
+        return bool(np.isin(ids, earlier._ids).all()) and all(
+            any(self._has_prefix(item, prefix) for item in examples_by_start[prefix.tokens[0]])
+            for prefix in prefixes
+        )
+
+    def _has_prefix(self, example: Example, prefix: Example) -> bool:
+        """Appended text can merge with the last token."""
+        length = len(prefix.tokens) - 1
+        return (
+            np.array_equal(example.tokens[:length], prefix.tokens[:length])
+            and np.array_equal(example.is_target[: length + 1], prefix.is_target)
+            and self._decode(example.tokens.tolist()).startswith(
+                self._decode(prefix.tokens.tolist())
+            )
+        )
 
     def write_pack(self, path: Path) -> None:
         fields = map(np.concatenate, zip(*self._examples, strict=True))

@@ -141,8 +141,7 @@ class ExampleReader(ABC):
 
         It is also refused if the two items share their first `shared_count` parts.
         """
-        hasher = blake3()
-        prefixes = [hasher.update(part.encode() + b"\0").digest() for part in parts]
+        prefixes = hash_prefixes(parts)
         shared_prefixes = prefixes[shared_count - 1 : shared_count] if shared_count else []
         self.content_ids[self._get_location()].update(
             (compute_content_id(b"prefix", item) for item in prefixes),
@@ -180,6 +179,11 @@ class ExampleReader(ABC):
                 "select a subdirectory"
             )
         return True
+
+
+def hash_prefixes(parts: Iterable[str]) -> list[bytes]:
+    hasher = blake3()
+    return [hasher.update(part.encode() + b"\0").digest() for part in parts]
 
 
 def compile_special_tokens(tokenizer: Any) -> re.Pattern[str]:

@@ -1,0 +1,69 @@
+"""Growing text keeps its turn (F1978), and a saved prompt is no branch (F1979)."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from mirelay.contributor.data_stamps import read_data_stamps
+from mirelay.contributor.review.session import Decision
+from mirelay.contributor.state import StateDirectory
+from mirelay.contributor.submission import SelfCheckError
+from mirelay.contributor.turn_examples import TurnExampleCheck
+from mirelay.tasks.data.selection import DataSelection
+from tests.contributor.test_review import create_specification, list_keys, start_session
+from tests.contributor.test_used_text import create_text
+from tests.tasks.sequence_models import create_conversation, write_records
+from tests.tasks.test_chat import import_chat
+
+OPENING = "Please act as my travel assistant."
+
+
+@pytest.fixture(scope="module")
+def task(tmp_path_factory):
+    return import_chat(tmp_path_factory.mktemp("chat"), max_length=512)[0].task
+
+
+@pytest.mark.parametrize("change", ["append", "continue", "edit", "shorten", "exempt"])
+def test_upload_allows_only_appended_text(task, tmp_path, monkeypatch, change):
+    monkeypatch.setattr("mirelay.contributor.turn_examples.load_pinned_task", lambda *_: task)
+    (root := tmp_path / "data").mkdir()
+    (state := StateDirectory(tmp_path / "state")).path.mkdir()
+    specification, text = create_specification("chat", task._options), create_text(0, 2)
+    (root / "log.txt").write_text(text)
+    write_records(root / "chats.jsonl", create_conversation("Hi", "Yes"))
+    trainer = SimpleNamespace(
+        dataset=task.load_dataset(root),
+        selection=DataSelection(),
+        data_stamps=read_data_stamps(specification, root),
+    )
+    if change in ("continue", "exempt"):
+        record = create_conversation("Hi", "Yes", "More", "No")
+        record["messages"][1]["weight"] = int(change == "continue")
+        write_records(root / "chats.jsonl", record)
+    else:
+        edits = {"append": text + create_text(1, 2), "edit": text[:-1] + "A", "shorten": text[:-1]}
+        (root / "log.txt").write_text(edits[change])
+    check, ids = TurnExampleCheck(state, specification, root), trainer.dataset.get_example_ids()
+    assert set(ids) - set(task.load_dataset(root).get_example_ids())
+    if change in ("append", "continue"):
+        check.require_allowed_examples(ids, trainer)
+    else:
+        with pytest.raises(SelfCheckError, match="changed or removed"):
+            check.require_allowed_examples(ids, trainer)
+
+
+@pytest.mark.parametrize("is_saved_prompt", [False, True])
+async def test_exclusion_spares_other_uses_of_a_saved_prompt(task, tmp_path, is_saved_prompt):
+    """Otherwise the others are regenerated replies to the same prompt."""
+    start = (OPENING, "Sure.", "Where is Ann?")
+    others = [
+        (OPENING, "Sure.", f"Trip {index}?", "Go") if is_saved_prompt else (OPENING, f"No {index}")
+        for index in range(20)
+    ]
+    records = [(*start, "Home"), (*start, "Away"), ("Hi", "Yes"), *others]
+    write_records(tmp_path / "a.jsonl", *(create_conversation(*item) for item in records))
+    session = await start_session(tmp_path, create_specification("chat", task._options), "a.jsonl")
+    session.apply_decision(Decision(excluded_keys={list_keys(session)["a.jsonl:1"]}))
+    await session.load_items()
+    expected_lines = range(3, 24 if is_saved_prompt else 4)
+    assert set(list_keys(session)) == {f"a.jsonl:{line}" for line in expected_lines}
