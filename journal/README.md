@@ -7,7 +7,7 @@ describes the code of its time. [docs/](../docs) describes the present, and has 
 ## Bugs
 
 Each file in [bugs/](bugs) has one bug, or a few related ones: who found it, how it showed, its cause, the fix, what failed on the way, the cost, and its test.
-Numbers below 200 were found in commit 6b06b76, and the others during or after their fixes. `U` numbers were found in 2ed6c393, and those from 1001 after it. The [known issues](../docs/known-issues.md)
+Numbers below 200 were found in commit 6b06b76, and the others during or after their fixes. `U` numbers were found in 2ed6c393, and those from 1001 after it. Numbers from 1701 were found in b5408f5b, and those from 1901 in it or in their fixes. The [known issues](../README.md#known-issues)
 list the open ones. [Fault schedules](fault-schedules.md) describes what the simulators had missed, and [the final runs](final-runs.md) has each long test's results.
 [Suspected bugs](suspected-bugs.md) has the outcome of each suspicion, contradiction in the manual and weakened check.
 
@@ -124,7 +124,8 @@ list the open ones. [Fault schedules](fault-schedules.md) describes what the sim
 
 - [The contributor's experience](contributor-experience.md): batteries, consent, limits, key backups and start-up time.
 - [Orderly stops](orderly-stop.md): signals, terminals and finished results.
-- [Used examples](used-examples.md): deriving them from the lineage.
+- [Used examples](used-examples.md): deriving them from the lineage. [Used text](used-text.md): keeping it used after an edit.
+- [Data selection](data-selection.md): decisions that follow content, across moves and copies.
 - [Stall reporting](stall-reporting.md): one cause for a stalled chain, in every interface.
 - [The dashboard](dashboard.md): its loss curve, its one route and the account statement.
 - [The dashboard's pages](dashboard-pages.md): focus, short ids, reverts and the proxy.

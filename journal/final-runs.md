@@ -34,6 +34,18 @@ In `test_cut_off_follower.py`, the scripted contributor ended on an overtaken po
 At that commit, a reader who had not seen the code ran `make demo`, the demo from a wheel and from a git URL, and the tutorial to a paid turn and an export.
 The tutorial's install lacked the constraints file, a port was in use, and two commands with default threads stalled on shared cores. The tutorial now covers all three.
 
+## Real photos after the fixes of 0.5.0
+
+`scenarios/real/fine-tuning.toml` without its reference ran once on each commit, with seed 7, on a busy machine.
+
+| Commit | Accepted turns | Mean level | Turns that earned anything | Credits |
+|---|---|---|---|---|
+| b5408f5b | 199 | 1.50 | 61 | 807 |
+| dcd8c839 | 200 | 1.44 | 18 | 158 |
+
+The second run refused no honest turn, broke no promise, and raised the accuracy from 0.638 to 0.767. Both suspended pay within 25 versions, although `init` predicted 146 to 341.
+In the first, one turn of level 9 ended the suspension for about 60 versions. Two runs cannot tell that from chance, so the cost of [F1710](bugs/F1710-product-with-the-metric.md) on this workload is not established.
+
 ## Before that
 
 | Test | Commit | Result |

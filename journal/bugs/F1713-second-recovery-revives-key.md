@@ -23,4 +23,4 @@ replacement that never committed. But the operator wanted that key revoked too, 
 **Cost.** Both commands read the log once more. After `--keep-keys`, a validator whose replacement was lost is absent until it is replaced again.
 
 **Test.** `test_restore_without_new_keys_repeats_a_lost_revocation` and `test_keys_of_an_earlier_recovery_do_not_serve_another` in
-`tests/end_to_end/test_recovery_keys.py`.
+`tests/end_to_end/test_recovery_keys.py`. Its remainder has the expected failure of that file.

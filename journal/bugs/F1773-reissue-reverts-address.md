@@ -16,7 +16,7 @@ edited since, and prints every address.
 
 **Cost.** One more file in the operator's directory for each replaced replica.
 
-**Test.** `test_reissued_replica_keeps_its_newest_address` in `tests/end_to_end/test_recovery_keys.py`.
+**Test.** `test_reissued_replica_keeps_its_newest_address` in `tests/end_to_end/test_recovery_keys.py`. Its remainder has the expected failure of that file.
 
 **What failed.** The first version ignored the record if the file had a later generation. An independent, model-run test showed that a `reissue-keys` that was never deployed
 leaves such a file. The record now also has the file's generation.

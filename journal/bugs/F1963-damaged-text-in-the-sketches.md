@@ -6,7 +6,7 @@
 
 **Cause.** Python raises `OperationalError` for undecodable text and for an unknown column, as it does for a full disk. The recorder kept the file after every such error, and gates now need it too.
 
-**Fix.** An `OperationalError` without a code, or with the generic `SQLITE_ERROR`, counts as damage, so the file is deleted and rebuilt. A full, locked or failing disk still keeps it.
+**Fix.** As for the photo index, only the errors of a full, locked or failing disk keep the file. After any other, it is deleted and rebuilt.
 
 **Cost.** A replay of the chain, as after any other damage.
 

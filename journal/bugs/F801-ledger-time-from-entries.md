@@ -14,7 +14,7 @@ F646 used it as a lower bound all the same, and could not use it as an upper bou
 After a restart, the lower bound is the time of the last applied entry.
 
 **Cost.** One request a second from each follower. If a follower is cut off and then restarts, a staller's polls can refund up to eight stalls of that partition.
-That undoes a part of F646, because the alternative charges an honest holder. It belongs to the open [F110](../../docs/known-issues.md).
+That undoes a part of F646, because the alternative charges an honest holder. It belongs to the open [F110](../../README.md#known-issues).
 One assertion of `test_poll_record.py` changed accordingly. The refund that a client carries is still refused if ledger time stops for over a lease during the partition.
 
 **Tests.** `tests/replica/test_poll_arrivals.py`. Each part has a case that fails without it. The three reproductions pass, and so do those of F645 and F646.

@@ -4,12 +4,14 @@ import json
 
 from mirelay.contributor.joining import join_by_link
 from mirelay.contributor.state import StateDirectory
+from mirelay.operator.administration import Operator
 from mirelay.protocol.commands import WithdrawCredits
 from mirelay.protocol.enrollment import Enrollment
 from mirelay.protocol.links import decode_link
 from mirelay.protocol.network import Role
 from tests.contributor.network import run_network
 from tests.support.commands import run_mirelay_process
+from tests.support.known_bugs import expect_failure
 from tests.support.waiting import wait_until
 
 
@@ -99,3 +101,20 @@ async def test_join_is_repeatable_after_a_withdrawal_of_the_whole_balance(start_
     await join_by_link(directory, link, network.operator.issue_voucher(50))
     await network.client.submit_request(directory.load_key(), WithdrawCredits(50, ""))
     assert (await join_by_link(directory, link, None)).account.total_balance == 0
+
+
+@expect_failure("F1930: a join between the read and the renewal of the offer is not counted")
+async def test_join_during_a_change_of_the_deposit_is_counted(tmp_path, monkeypatch):
+    async with run_network(tmp_path, has_validator=False) as network:
+        sponsorship = network.operator.create_sponsorship(400, 2, 60)
+        set_enrollment = Operator.set_enrollment
+        await network.operator.set_enrollment(Enrollment(sponsorship=sponsorship))
+        link = decode_link((await network.client.get_network_page()).link)
+
+        async def set_enrollment_after_a_join(*arguments):
+            await join_by_link(StateDirectory(tmp_path / "account"), link, None)
+            return await set_enrollment(*arguments)
+
+        monkeypatch.setattr(Operator, "set_enrollment", set_enrollment_after_a_join)
+        await network.operator.change_parameters({"deposit": 800, "window_ms": 600_000}, "")
+        assert (await network.client.get_network_page()).sponsored_deposit_count == 1

@@ -1,4 +1,4 @@
-"""The mark of a test that shows an open bug of docs/known-issues.md."""
+"""The mark of a test that shows an open bug of the README's known issues."""
 
 import pytest
 

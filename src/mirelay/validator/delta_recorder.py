@@ -13,6 +13,7 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.api import MAX_PAGE_SIZE
 from mirelay.protocol.records import Version
 from mirelay.tasks.metric.metric import Metric
+from mirelay.tasks.photos.cache import is_damage_error
 from mirelay.validation.delta_history import METRIC_POWERS, DeltaHistory
 from mirelay.validation.legacy_history import delete_database, import_legacy_history
 from mirelay.validation.undone_copies import list_baseline_versions
@@ -102,8 +103,9 @@ class DeltaRecorder:
                 seed = int(self._generator.integers(1 << 63))
                 history = self._history = DeltaHistory(count, seed, self._path)
             yield history
-        except sqlite3.DatabaseError as error:
-            if _is_damage(error) and history is self._history:  # Another caller can replace it.
+        except (sqlite3.DatabaseError, UnicodeDecodeError) as error:  # It can quote the schema.
+            # Another caller can have replaced `history`.
+            if is_damage_error(error) and history is self._history:
                 self._history = None
                 delete_database(self._path)
             raise OSError(f"{self._path}: {error}") from error
@@ -170,9 +172,3 @@ class DeltaRecorder:
 
         await asyncio.to_thread(add_delta)
         return True
-
-
-def _is_damage(error: sqlite3.DatabaseError) -> bool:
-    """A full or failing disk has its own error code. Undecodable text has no code."""
-    code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR)
-    return not isinstance(error, sqlite3.OperationalError) or code == sqlite3.SQLITE_ERROR
