@@ -12,3 +12,6 @@ old decisions as if they were current.
 
 **Test.** `test_decision_covers_later_files_under_another_path` and `test_decisions_of_version_0_4_0_apply` in
 `tests/contributor/test_lasting_decisions.py`.
+
+**Follow-up.** An independent, model-run reading of this fix found that a reset ignored another path's pattern for ever, even if the user gave it there again.
+A new `--exclude` now ends that (`test_exclusion_overrides_an_earlier_reset_of_another_path` in `tests/contributor/test_other_data_paths.py`).

@@ -12,3 +12,6 @@ conversation is also hashed as it was after each reply. A branch that shares onl
 
 **Test.** `test_excluded_conversation_covers_its_other_lengths` and `test_exclusion_covers_copies_and_survives_a_move` in
 `tests/contributor/test_lasting_decisions.py`.
+
+**Follow-up.** An independent, model-run reading of this fix found that an excluded conversation with a password or an address stored no content, so its earlier export was used.
+The content is now recorded before the filters run (the last test of `tests/contributor/test_changing_text.py`).

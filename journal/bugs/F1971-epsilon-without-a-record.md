@@ -15,3 +15,6 @@ Listing the file for the move would not have covered the upgrade.
 **Cost.** Usually two more requests, once for each state directory.
 
 **Test.** `test_guarantee_of_the_last_turn_applies_without_a_record` in `tests/contributor/test_privacy_terms.py`.
+
+**Related.** The same test read that `--accept-weaker-privacy` recorded nothing while a turn was pending, so the client stopped despite it.
+It now does (`test_agreement_during_a_pending_turn_is_recorded`).

@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from mirelay.cli.data_selection import confirm_selection
 from mirelay.contributor.data_stamps import read_data_stamps
 from mirelay.contributor.review.session import Decision
 from mirelay.contributor.state import StateDirectory
@@ -67,3 +68,16 @@ async def test_exclusion_spares_other_uses_of_a_saved_prompt(task, tmp_path, is_
     await session.load_items()
     expected_lines = range(3, 24 if is_saved_prompt else 4)
     assert set(list_keys(session)) == {f"a.jsonl:{line}" for line in expected_lines}
+
+
+@pytest.mark.parametrize("text", ["Password: Zebra7Lake", "Write to ann@gmail.com"])
+async def test_exclusion_of_a_filtered_conversation_covers_its_earlier_export(task, tmp_path, text):
+    """F1738"""
+    root, specification = tmp_path / "data", create_specification("chat", task._options)
+    root.mkdir()
+    (state := StateDirectory(tmp_path / "state")).path.mkdir()
+    write_records(root / "new.jsonl", create_conversation("Hi", "Private", text, "Yes"))
+    records = create_conversation("Hi", "Private"), create_conversation("Hi", "Public")
+    write_records(root / "old.jsonl", *records)
+    confirm_selection(state, specification, root, exclude=["new.jsonl"])
+    assert list(list_keys(await start_session(tmp_path, specification))) == ["old.jsonl:2"]

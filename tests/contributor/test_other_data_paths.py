@@ -126,3 +126,13 @@ def test_renamed_and_replaced_directory_keeps_its_consent(
     write_photos(new_root / "cat/Kids", [5])
     for _ in range(2):
         assert set(workspace.list_labels(new_root)) == {"cat/All/4.jpg"}
+
+
+def test_exclusion_overrides_an_earlier_reset_of_another_path(workspace, tmp_path):
+    write_photos(workspace.root / "cat/All", [1])
+    write_photos(workspace.root / "cat/Kids", [2])
+    workspace.run_command(exclude=["Kids"], root=workspace.root / "cat")
+    workspace.run_command(is_reset=True)
+    assert len(workspace.list_labels()) == 2
+    workspace.run_command(exclude=["Kids"], root=workspace.root / "cat")
+    assert set(workspace.list_labels()) == {"cat/All/1.jpg"}

@@ -11,13 +11,14 @@ from msgspec.structs import replace
 from mirelay.cli.sessions import Session
 from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.examples import UsedExamples
+from mirelay.contributor.privacy_terms import require_shown_guarantee
 from mirelay.contributor.requirements import Limits
 from mirelay.contributor.submission import SelfCheckError
 from mirelay.contributor.terms import TermsError
 from mirelay.protocol.network import RecipeRecord
 from mirelay.tasks.task import TaskError
 from tests.contributor.network import TIMEOUT_S, run_validator
-from tests.contributor.scripted import ScriptedContributor
+from tests.contributor.scripted import CrashingContributor, ScriptedContributor
 
 
 @pytest.fixture
@@ -57,6 +58,17 @@ async def test_weaker_guarantee_needs_agreement(network, set_epsilon, epsilon):
         await start_session(state)
     await start_session(state, accepts_weaker_privacy=True)
     assert (await network.contribute(state))[0].version == 1
+
+
+async def test_agreement_during_a_pending_turn_is_recorded(network, set_epsilon):
+    """F1971"""
+    set_epsilon(8)
+    await start_session(state := await network.create_account())
+    with pytest.raises(InterruptedError):
+        await network.contribute(state, contributor_type=CrashingContributor)
+    set_epsilon(None)
+    await start_session(state, accepts_weaker_privacy=True)
+    require_shown_guarantee(state, await network.client.get_recipe())
 
 
 @pytest.mark.parametrize("epsilon", [None, 16, 8])

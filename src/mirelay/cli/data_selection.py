@@ -39,7 +39,14 @@ def store_exclusions(directory: StateDirectory, data_path: Path, exclude: Sequen
         combined = record.selection.exclude_patterns | patterns
         return record._replace(selection=replace(record.selection, exclude_patterns=combined))
 
-    update_record(directory, get_record_key(data_path), add_patterns)
+    def restore_patterns(record: DecisionRecord) -> DecisionRecord:
+        dropped = record.selection.dropped_patterns - patterns
+        return record._replace(selection=replace(record.selection, dropped_patterns=dropped))
+
+    own_key, records = get_record_key(data_path), load_records(directory)
+    update_record(directory, own_key, add_patterns)
+    for key in records.keys() - {own_key}:  # An earlier reset there does not revoke these.
+        update_record(directory, key, restore_patterns)
 
 
 def confirm_selection(

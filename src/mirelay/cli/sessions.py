@@ -172,7 +172,8 @@ class Session:
                 await require_resources(client, self._device.directory)
                 await UsedExamples(self._device.directory).update_from_lineage(client)
             click.echo(f"Each turn locks a deposit of {deposit} credits.", err=True)
-            if not self._has_pending_turn:  # Otherwise `Contributor` checks that turn's own recipe.
+            # `Contributor` checks a pending turn's own recipe, against the recorded agreement.
+            if not self._has_pending_turn or self.accepts_weaker_privacy:
                 await self._check_recipe(client, is_first_turn=not account.turn_ids)
             return await self._verify_limits(client)
 

@@ -100,12 +100,13 @@ class ChatReader(ExampleReader):
             )
 
     def _add_conversation(self, messages: Sequence[Message], record: Mapping[str, Any]) -> None:
+        dialogue = [item for item in messages if item.role != "system"]
+        contents = [item.content.strip() for item in dialogue]
+        # This records the content for an exclusion. An earlier export may pass the filters below.
+        self._check_branch(contents, _count_identifying_messages(dialogue))
         self._check_text("\n".join(message.content for message in messages))
         if any(has_personal_data(message.content) for message in messages):
             raise UnusableError(f"may contain {PERSONAL_DATA}")
-        dialogue = [item for item in messages if item.role != "system"]
-        contents = [item.content.strip() for item in dialogue]
-        self._check_branch(contents, _count_identifying_messages(dialogue))
         for tag in self._template_tags if is_format_at_least(TextFormat.PROSE) else ():
             if any(tag in message.content for message in messages):
                 raise UnusableError(f"contains {tag}, which the model's chat template rewrites")
@@ -163,8 +164,8 @@ class ChatReader(ExampleReader):
     def _add_text(self, text: str) -> None:
         if not text:
             raise UnusableError(SkipReason.EMPTY)
-        self._check_text(text)
         self._check_exclusion(text.splitlines())
+        self._check_text(text)
         usable_text = remove_personal_data(text)
         if usable_text != text and (review := get_active_review()).excluded_ids:
             with use_text_format(TextFormat.CREDENTIALS):  # An exclusion may have those ids.
