@@ -43,7 +43,7 @@ class Payment(msgspec.Struct, frozen=True):
 class _Row(NamedTuple):
     batch: int
     position: tuple[int, int] | None  # Its number and its batch's row count, from format 3 on.
-    payment: Payment | None  # None if it only states that a deleted row was not paid.
+    payment: Payment | None  # None if its `amount` is "unpaid".
 
 
 def take_credits(amounts: Counter[str], max_total: int) -> Counter[str]:
@@ -110,7 +110,7 @@ def _require_every_row(rows: Iterable[_Row]) -> None:
             raise PayoutError(
                 f"No --paid-file has row {number} of {row_count} of batch {batch}. Pass the file "
                 "that has it. If you deleted it because it was not paid, add a row with only "
-                f"batch={batch}, row='{number} of {row_count}' and amount=0."
+                f"batch={batch}, row='{number} of {row_count}' and amount=unpaid."
             )
 
 
@@ -175,10 +175,11 @@ def _parse_rows(network_id: str, text: str) -> Iterator[_Row]:
 
 
 def _parse_row(network_id: str, cells: dict[str, str]) -> _Row:
-    batch, amount = (_parse_integer(name, cells[name]) for name in ("batch", "amount"))
+    batch = _parse_integer("batch", cells["batch"])
+    if cells["amount"].strip().lower() == "unpaid":  # Unlike 0, it does not use up `payment_id`.
+        return _Row(batch, _parse_position(cells["row"]) if cells.get("row") else None, None)
+    amount = _parse_integer("amount", cells["amount"])
     payment_id, account_id = (cells[name].strip().lower() for name in ("payment_id", "account_id"))
-    if not (amount or payment_id):
-        return _Row(batch, _parse_position(cells["row"]), None)
     version = _parse_integer("format_version", cells["format_version"])
     vouchers, position = Counter[str](), None
     if version in (2, FORMAT_VERSION):
