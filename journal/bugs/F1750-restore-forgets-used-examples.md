@@ -12,4 +12,6 @@ Treating all files older than the last turn as used would discard unused ones, a
 
 **Cost.** A script that restores a key and contributes needs one of those two steps. A lost record stays lost, so only the user can keep its examples out.
 
+**Still open.** A model-run reading noted that any record ends the refusal, also an outdated one, and one without the files of exclusions. The first has an expected failure.
+
 **Test.** `test_restored_account_knows_its_used_examples`. As an expected failure, it required the record in the backup. It now requires the refusal, after a real turn.

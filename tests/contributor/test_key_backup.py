@@ -1,5 +1,6 @@
 import asyncio
 import base64
+import contextlib
 import os
 import pty
 import shutil
@@ -21,6 +22,7 @@ from mirelay.protocol.tokens import Invite
 from mirelay.storage.keys import KeyFileError
 from tests.contributor.network import run_network
 from tests.support.commands import get_error_message, run_mirelay, run_mirelay_json
+from tests.support.known_bugs import expect_failure
 
 INVITE = Invite("a" * 64, "authority", ("https://127.0.0.1:1",))
 KEY = SigningKey(bytes(range(32)))
@@ -194,3 +196,19 @@ async def test_restored_account_knows_its_used_examples(tmp_path):
         shutil.copy(state.used_examples_path, tmp_path / "copied")
         await verify_contribution(StateDirectory(tmp_path / "copied"))
         await verify_contribution(await restore_account("new", "--new-data"))
+
+
+@expect_failure("F1750: any record of used examples ends the refusal, also an outdated one")
+async def test_restored_account_refuses_an_outdated_record(tmp_path):
+    async with run_network(tmp_path) as network:
+        state, restored = await network.create_account(), StateDirectory(tmp_path / "restored")
+        (tmp_path / "key.txt").write_text(encode_backup(state.load_key(), state.load_invite()))
+        arguments = ("key", "restore", tmp_path / "key.txt", "--directory", restored.path)
+        await asyncio.to_thread(run_mirelay, *arguments)
+        await network.contribute(state)
+        shutil.copy(state.used_examples_path, restored.path)
+        await network.contribute(state)
+        with restored.lock_device() as device, contextlib.suppress(StateError):
+            data_path = network.create_options().data_path
+            await Session(device, data_path, None, Limits()).verify_contribution(None)
+            raise AssertionError("The record lacks the examples of the second turn.")

@@ -17,6 +17,7 @@ from playwright.async_api import expect
 
 from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.state import StateDirectory
+from mirelay.validation.secret_checks import SecretChecker
 from tests.contributor.network import run_network
 from tests.contributor.test_service import Service
 from tests.contributor.test_service import systemctl_path as systemctl_path
@@ -92,14 +93,25 @@ async def label_albums(page):
         )
 
 
-async def test_three_commands_lead_to_a_paid_turn(tmp_path, program_path, page, systemctl_path):
+@pytest.fixture(params=["default_optimizer", "real_verdicts"])
+def recipe(request, monkeypatch):
+    """At the default rate, version 0 solves this task, and a reward is left to chance (F71)."""
+    if request.param == "real_verdicts":
+        return {"batch_size": 16, "optimizer": "adamw", "learning_rate": 2e-5}
+    monkeypatch.setattr(SecretChecker, "check_child", lambda *arguments, **options: None)
+    monkeypatch.setattr("mirelay.validation.scoring.convert_to_score_micros", lambda _: 50_000)
+    return {"batch_size": 16}
+
+
+async def test_three_commands_lead_to_a_paid_turn(
+    tmp_path, program_path, page, systemctl_path, recipe
+):
     def adapt_specification(specification):
         return replace(
             specification,
             task="photo-classes",
             task_options={"preset": "micro", "class_names": CLASS_NAMES},
-            # At the default rate, version 0 solves this task, and a reward is left to chance (F71).
-            recipe={"batch_size": 16, "optimizer": "adamw", "learning_rate": 2e-5},
+            recipe=recipe,
             step_count=7,
             training_data=write_photos(tmp_path / "training", 0, 256),
             secret_data=write_photos(tmp_path / "secret", 1000, 512),

@@ -9,6 +9,7 @@ from blake3 import blake3
 
 from mirelay.protocol import events
 from mirelay.protocol.records import Outcome
+from mirelay.protocol.steering import Steering
 
 
 class PromiseOracle:
@@ -33,7 +34,8 @@ class PromiseOracle:
         self.lineages = [()]  # By version: the turns that its weights consist of.
         self.inverses = [()]  # By version: the turn and the percentage of each that they contain.
         self.pending_undo_ids = set()
-        self.rate_factors = [1]
+        self.steering_history = [Steering()]
+        self.is_restoring = False  # True from a restore's version until its steering record.
 
     def check_entry(self, entry):
         assert entry.index == self.last_entry.index + 1
@@ -44,6 +46,8 @@ class PromiseOracle:
         self.last_entry = entry
         for event in entry.events:
             self._check_event(event)
+            if not isinstance(event, events.UndoRequested):
+                self.is_restoring = getattr(event, "restored_version", None) is not None
         self._check_closure_transfers(entry)
         self._check_locked_credits()
         for turn_id in (
@@ -95,14 +99,11 @@ class PromiseOracle:
             case events.UndoCancelled():
                 self.pending_undo_ids.remove(self.lineages[event.version][-1])
             case events.SteeringChanged(steering=steering):
-                if any(
-                    getattr(item, "restored_version", None) is not None
-                    for item in self.last_entry.events
-                ):
-                    assert steering.rate_factor in self.rate_factors
+                if self.is_restoring:
+                    assert steering.rate_factor == self._find_surviving_steering().rate_factor
                 else:
-                    assert 0.5 <= steering.rate_factor / self.rate_factors[-1] <= 2
-                self.rate_factors.append(steering.rate_factor)
+                    assert 0.5 <= steering.rate_factor / self.steering_history[-1].rate_factor <= 2
+                self.steering_history.append(steering)
             case events.RoleChanged():
                 assert not self.pending_undo_ids
                 assert event.turn_id not in self.holder_parents
@@ -120,6 +121,18 @@ class PromiseOracle:
                 del self.challenges[event.challenge_id]
             case events.TurnClosed():
                 self._check_closure(event)
+
+    def _find_surviving_steering(self):
+        """Return the newest record that has no limits, or whose version the head contains."""
+        return next(
+            item
+            for item in reversed(self.steering_history)
+            if item.limits_json is None
+            or all(
+                history[-1][: len(history[item.version])] == history[item.version]
+                for history in (self.lineages, self.inverses)
+            )
+        )
 
     def _check_version(self, event):
         assert (event.version, event.parent_version) == (len(self.lineages), event.version - 1)

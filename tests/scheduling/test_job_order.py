@@ -15,7 +15,7 @@ class SaturatedValidator:
     def __init__(self):
         self.driver = LedgerDriver.create_funded()
         self.key = self.driver.add_account(balance=1_000_000)
-        self.table = JobTable(self.driver.state)
+        self.table, self.evaluation_count = JobTable(self.driver.state), 0
         for _ in range(BACKLOG):
             self.driver.complete_turn(self.key)
 
@@ -29,6 +29,7 @@ class SaturatedValidator:
         for count in range(20):
             if (job := self.take_job()).kind is JobKind.EVALUATION:
                 self.driver.report_evaluation(job.turn.version)
+                self.evaluation_count += 1
                 job = self.take_job()
             if job.kind is not JobKind.AUDIT:
                 return count, job.job_id
@@ -57,6 +58,7 @@ def test_challenges_precede_all_audits_once_the_window_has_ended(validator):
         validator.table = JobTable(driver.state)  # A new leader has the same order.
         assert validator.run_audits() == (0, f"challenge-{challenge_id}")
         driver.report_first_test(challenge_id, is_supported=False)
+    assert validator.evaluation_count == 0
 
 
 def test_failing_challenge_does_not_starve_audits(validator):

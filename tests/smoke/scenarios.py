@@ -20,6 +20,7 @@ SCENARIO_PATHS = sorted(
     for path in ROOT_DIRECTORY.glob("scenarios/**/*.toml")
 )
 TURN_COUNT = 4
+_INITIAL_TRAINING_SECONDS = 12  # Six turns. After more, a tiny model has nothing to learn.
 
 # The maximum of a key, in whichever table a file has it.
 _LIMITS = {
@@ -28,6 +29,7 @@ _LIMITS = {
     "turn_count": TURN_COUNT,
     "step_count": 16,
     "min_step_seconds": 0.01,
+    "initial_training_seconds": _INITIAL_TRAINING_SECONDS,
     **dict.fromkeys(("thread_count", "validator_thread_count", "scoring_thread_count"), 1),
     "calibration_thread_count": 1,
     "scoring_interval": 3,
@@ -103,7 +105,7 @@ def _shrink_split_scenario(table, path, overrides):
     else:
         (sequence_models.save_chat_model if task_name == "chat" else _save_speech_model)(directory)
     table["task"]["options"] = {"language": "en"} if task_name == "speech" else {}
-    table["dataset"]["initial_training_seconds"] = 0  # A tiny model would have nothing to learn.
+    table["dataset"]["initial_training_seconds"] = _INITIAL_TRAINING_SECONDS
     if table["dataset"].get("is_split"):
         data_path = datasets.write_split_dataset(task_name, path.with_name("data"))
     else:

@@ -83,6 +83,7 @@ def test_compressed_audio_is_decoded(tmp_path, suffix, codec):
             '\ufeff\r\n Text ;File_Name\r\n"""Ja,\r\n gut";clips\\TEST.WAV\r\n;\r\n7;train\r\n',
         ),
         ("metadata.csv", 'test|Ja gut.|"Ja, gut\ntrain|7|7\n'),
+        ("metadata.csv", 'test|"Ja, gut\ntrain|7\n'),
         ("metadata.csv", '"test"|"""Ja, gut"|\n\n"train"|"7"|\n'),
         ("sheet.tsv", 'Title\nFile Name\tText\ntest.wav\t"""Ja,\ngut"\ntrain.wav\t7'),
         ("validated.tsv", 'path\tsentence_id\tsentence\ntest.wav\t1\t"Ja, gut\ntrain.wav\t2\t7\n'),
