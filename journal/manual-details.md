@@ -901,7 +901,7 @@ A surviving log can end before the entry that let the replicas delete a blob:
 
 If its log is damaged or incomplete, it refuses to start, and names the last intact index. Restore a backup, or start it
 once with `--accept-data-loss`. Either is step 3 of disaster recovery. If the cause was a read error that has ended, first move
-`log.sqlite.damaged-1` and its `-wal` file back over the salvaged log. A single replica cannot detect that its whole data
+`log.sqlite.damaged-1` and its `-wal` file back over the salvaged log, and delete `log.sqlite.loss`. A single replica cannot detect that its whole data
 directory was rolled back. Follow disaster recovery without step 3.
 
 ### Retired rules

@@ -121,7 +121,8 @@ async def undo_version(
 ) -> Output:
     """Subtract the turn of VERSION from the model, and keep all later turns.
 
-    If the result is clearly worse than the parent of VERSION, that parent is restored instead.
+    If the parent of VERSION is clearly better than both the result and the head, that parent is
+    restored instead, which discards the later turns.
     """
     receipt = await operator.undo_version(version, explanation, is_whole=not is_partial)
     advice = "`mirelay network status` shows the undo until a validator has completed it."
@@ -131,7 +132,7 @@ async def undo_version(
 @create_operator_command("cancel-undo")
 @click.argument("version", type=POSITIVE_INTEGER)
 async def cancel_undo(operator: Operator, version: int) -> Output:
-    """Retract an undo of VERSION that no validator has completed."""
+    """Retract a pending undo of VERSION, unless a challenge has overturned its turn."""
     receipt = await operator.cancel_undo(version)
     return describe_receipt(f"Cancelled the undo of version {version}", receipt)
 
