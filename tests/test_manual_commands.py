@@ -13,7 +13,7 @@ import pytest
 from mirelay.cli.main import main
 
 ROOT = Path(__file__).parents[1]
-PAGES = [*ROOT.glob("docs/*.md"), *ROOT.glob("examples/**/*.md")]
+PAGES = [ROOT / "README.md", *ROOT.glob("docs/*.md"), *ROOT.glob("examples/**/*.md")]
 ROOT_COMMAND_NAMES = "|".join(main.list_commands(click.Context(main)))
 # In a shell line: at its start, or after `$(`, a separator or a keyword.
 SHELL_COMMAND = re.compile(r"(?:^|\$\(|[;&|]|\bdo |\buntil )\s*(?=mirelay (.*))")
