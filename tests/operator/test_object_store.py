@@ -1,5 +1,6 @@
 """`ObjectStore` against the documented answers of S3, and the independence of two stores."""
 
+import asyncio
 import os
 import socket
 
@@ -121,3 +122,24 @@ async def test_unanswered_request_times_out(requests, monkeypatch, tmp_path, ope
             await getattr(ObjectStore("s3://models"), operation)(
                 "key", *arguments.get(operation, [])
             )
+
+
+@pytest.mark.parametrize("operation", ["contains", "upload_object"])
+async def test_unanswered_request_is_repeated(requests, monkeypatch, operation):
+    monkeypatch.setattr(object_store, "_SILENCE_TIMEOUT_S", 2)
+    second_request, methods = asyncio.Event(), []
+
+    async def handle_request(request):
+        methods.append(request.method)
+        if len(methods) > 1:
+            second_request.set()
+        await second_request.wait()
+        return web.Response(status=200 if request.method == "PUT" else 404, headers={"ETag": "0"})
+
+    app = web.Application()
+    app.router.add_route("*", "/{key:.*}", handle_request)
+    async with TestServer(app, host="127.0.0.1") as server:
+        monkeypatch.setenv("AWS_ENDPOINT", str(server.make_url("")))
+        arguments = [b""] if operation == "upload_object" else []
+        await getattr(ObjectStore("s3://models"), operation)("key", *arguments)
+    assert len(methods) >= 2

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import os
-from collections.abc import Awaitable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -64,7 +64,7 @@ class ObjectStore:
     async def contains(self, key: str) -> bool:
         # S3 answers 403 for an absent key to a user who may not list the bucket.
         with self._report_errors(), suppress(FileNotFoundError, PermissionDeniedError):
-            await _limit_wait(self._store.head_async(key))
+            await _send_request(lambda: self._store.head_async(key))
             return True
         return False
 
@@ -82,8 +82,10 @@ class ObjectStore:
         size_bytes = count_stored_bytes(source) if isinstance(source, Path) else len(source)
         is_multipart = size_bytes > _MAX_SINGLE_PUT_BYTES
         with self._report_errors():
-            upload = self._store.put_async(key, source, use_multipart=is_multipart)
-            await _limit_wait(upload, size_bytes / _MIN_UPLOAD_BYTES_PER_S)
+            await _send_request(
+                lambda: self._store.put_async(key, source, use_multipart=is_multipart),
+                size_bytes / _MIN_UPLOAD_BYTES_PER_S,
+            )
         await self.sync_object(key)
 
     async def sync_object(self, key: str) -> None:
@@ -93,7 +95,7 @@ class ObjectStore:
 
     async def download_object(self, key: str, path: Path) -> None:
         with self._report_errors(), await asyncio.to_thread(path.open, "wb") as file:
-            chunks = (await _limit_wait(self._store.get_async(key))).stream(_CHUNK_BYTES)
+            chunks = (await _send_request(lambda: self._store.get_async(key))).stream(_CHUNK_BYTES)
             while chunk := await _limit_wait(anext(chunks, None)):
                 await asyncio.to_thread(file.write, chunk)
 
@@ -119,6 +121,13 @@ class ObjectStore:
 async def _limit_wait(operation: Awaitable[T], transfer_s: float = 0) -> T:
     """obstore's own timeout must suffice for the largest object, so it detects no silence."""
     return await asyncio.wait_for(operation, _SILENCE_TIMEOUT_S + transfer_s)
+
+
+async def _send_request(send: Callable[[], Awaitable[T]], transfer_s: float = 0) -> T:
+    """Repeat an idempotent request once, because its connection may have been dropped."""
+    with suppress(TimeoutError):
+        return await _limit_wait(send(), transfer_s)
+    return await _limit_wait(send(), transfer_s)
 
 
 def _open_bucket(location: str, variable_prefix: str) -> tuple[S3Store, str | None]:
