@@ -55,7 +55,7 @@ async def test_new_validator_refuses_a_padded_copy_of_a_reverted_version(network
 async def test_refusals_raise_the_limit_of_a_validator_that_starts_after_them(network, monkeypatch):
     """F1233."""
 
-    def check_child(checker, limits, gradient, parent, child, delta, refusal_count, ancestors):
+    def check_child(checker, limits, gradient, parent, child, delta, refusal_count, ancestors, _):
         counts.append(refusal_count)
         return Finding(ReasonCode.NO_BENEFIT) if refusal_count < 2 else None
 

@@ -41,7 +41,7 @@ async def test_new_validator_refuses_a_delta_with_a_negative_slope_before_it_has
 
 
 async def test_refusals_are_counted_for_each_parent(tmp_path, monkeypatch):
-    def check_child(checker, limits, gradient, parent, child, delta, refusal_count, ancestors):
+    def check_child(checker, limits, gradient, parent, child, delta, refusal_count, ancestors, _):
         calls.append((refusal_count, len(ancestors)))
         return Finding(ReasonCode.NO_BENEFIT) if refusal_count < 2 else None
 
