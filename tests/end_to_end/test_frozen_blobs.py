@@ -23,6 +23,8 @@ from mirelay.protocol.tokens import encode_invite
 from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.simulation.cluster.local import reserve_replicas
 from mirelay.storage.blobs import get_blob_path, has_file_hash
+from mirelay.validator.lost_versions import LostVersions
+from mirelay.validator.versions import RecentWeights, VersionReader
 from mirelay.weights.snapshot import load_weights
 from tests.support.commands import run_mirelay_process
 from tests.support.faults import flip_bit
@@ -147,6 +149,18 @@ async def test_running_client_repairs_its_mapped_weights(
         )
     await synchronizer.get_weights(0)
     assert_equal_tensors(weights.frozen, expected)
+
+
+async def test_validator_repairs_the_weights_of_a_cached_version(start_network, tmp_path):
+    """F1935: a gate's parent is always cached."""
+    client = (await start_network()).client
+    arguments = RecentWeights(1 << 20), LostVersions(client)
+    reader = VersionReader(client, tmp_path / "weights", *arguments, updates_recent=True)
+    weights_hash = (await client.get_head()).weights_hash
+    await reader.get_weights(0, weights_hash)
+    damage_frozen_files(tmp_path / "weights", keeps_stamp=False)
+    _, weights = await reader.get_weights(0, weights_hash)
+    assert_equal_tensors(weights.frozen, create_frozen_weights().frozen)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="F1151: verified every 10 minutes")

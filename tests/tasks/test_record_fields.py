@@ -2,8 +2,11 @@
 
 import pytest
 
+from mirelay.operator.secret_data.used_examples import UsedExamples
+from mirelay.protocol.config_files import ConfigError
 from mirelay.tasks.data.example_ids import list_example_ids, resolve_aliases
 from mirelay.tasks.data.selection import DataSelection, Exclusion, Review
+from mirelay.tasks.photos.decoding import SkipReason
 from mirelay.tasks.text.formats import TextFormat, use_text_format
 from tests.tasks.sequence_models import create_conversation, read_examples, write_records
 from tests.tasks.test_chat import task  # noqa: F401
@@ -67,3 +70,40 @@ def test_id_of_the_released_format_stays_used_or_excluded(task, tmp_path, record
     review = Review((Exclusion(b"old.jsonl:1", frozenset([earlier_ids.tobytes()])),))
     with DataSelection(review=review).activate():
         assert read_examples(task, path)[0] == []
+
+
+@pytest.mark.parametrize("choices", ["Anna or Mina", "A) Anna B) Mina", "A: Anna\nB: Mina"])
+def test_prompt_whose_last_choice_is_the_reply_is_kept(task, tmp_path, choices):  # noqa: F811
+    """F1932."""
+    record = {"question": "Who?", "answer": "Mina", "prompt": (prompt := f"Who? {choices}")}
+    path = write_records(tmp_path / "a.jsonl", record, create_conversation(prompt, "Mina"))
+    assert read_examples(task, path)[1] == {"a.jsonl:2": "a copy of another conversation"}
+
+
+@pytest.mark.parametrize("fields", [{}, {"system": "Be brief"}])
+def test_exchange_that_0_4_0_excluded_is_not_read_from_a_history(task, tmp_path, fields):  # noqa: F811
+    """F1931."""
+    exchanges = [["Hi", "Hello"], ["I am Mina", "Noted"], ["Who?", "Mina"]]
+    records = [
+        {"prompt": prompt, "response": reply, "history": exchanges[:index]} | fields
+        for index, (prompt, reply) in enumerate(exchanges)
+    ]
+    with use_text_format(TextFormat.CREDENTIALS):
+        ids = list_example_ids(task.load_dataset(write_records(tmp_path / "a.jsonl", records[1])))
+    review = Review((Exclusion(b"old.jsonl:2", frozenset([ids.tobytes()])),))
+    with DataSelection(review=review).activate():
+        reasons = read_examples(task, write_records(tmp_path / "b.jsonl", *records))[1]
+    assert reasons == dict.fromkeys(["b.jsonl:2", "b.jsonl:3"], SkipReason.REVIEWED)
+
+
+def test_rotation_knows_the_ids_of_the_released_format(task, tmp_path):  # noqa: F811
+    """F1934."""
+    records = (
+        {"system_prompt": "Be brief", "question": f"Who is {index}?", "response": "Mina"}
+        for index in range(200)
+    )
+    path, used = write_records(tmp_path / "a.jsonl", *records), UsedExamples(tmp_path)
+    with use_text_format(TextFormat.CREDENTIALS):
+        used.save_record("first", task.load_dataset(path))
+    with pytest.raises(ConfigError, match="already used"):
+        used.require_unused(task.load_dataset(path), "second")

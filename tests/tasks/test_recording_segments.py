@@ -39,6 +39,14 @@ def test_row_must_cover_its_recording(task, tmp_path, fields, is_used):  # noqa:
         assert len(task.load_dataset(tmp_path)) == 1
 
 
+@pytest.mark.parametrize(("duration", "is_used"), [("0:02", True), (2, True), (1, False)])
+def test_duration_may_be_truncated_to_seconds(task, tmp_path, duration, is_used):  # noqa: F811
+    """F1933."""
+    write_tone(tmp_path / "a.wav", seconds=2.6)
+    write_records(tmp_path / "rows.jsonl", {"path": "a.wav", "text": "Ja", "duration": duration})
+    assert len(read_examples(task, tmp_path)[0]) == is_used
+
+
 @pytest.mark.parametrize("padding", [bytes(7), bytes(1024), b"\xff" * 500], ids=len)
 def test_only_short_padding_at_the_end_is_ignored(tmp_path, padding):
     path = convert_recording(write_tone(tmp_path / "a.wav", seconds=2), "mp3")

@@ -5,6 +5,7 @@ from collections import OrderedDict
 from pathlib import Path
 
 from mirelay.client.errors import NetworkUnavailableError
+from mirelay.client.frozen_blobs import repair_frozen_blobs
 from mirelay.client.lineage_mean import LineageMean
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import MIN_DISK_SNAPSHOT_COUNT, WeightsSynchronizer
@@ -49,7 +50,7 @@ class VersionReader:
         *,
         updates_recent: bool = False,
     ) -> None:
-        self._client = client
+        self._client, self._directory = client, directory
         self._lost_versions = lost_versions
         self._updates_recent = updates_recent
         self.synchronizer = WeightsSynchronizer(
@@ -74,6 +75,8 @@ class VersionReader:
                 self.recent.add_weights(HashedWeights(weights_hash, weights))
         else:
             self.synchronizer.add_weights(weights_hash, weights)
+            if weights.frozen:
+                await repair_frozen_blobs(self._client, self._directory)
         return HashedWeights(weights_hash, weights)
 
     async def average_versions(self, records: list[Version]) -> Weights:

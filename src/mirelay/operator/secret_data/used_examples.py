@@ -23,7 +23,12 @@ from mirelay.operator.secret_data.text_overlap import (
 )
 from mirelay.protocol.config_files import ConfigError
 from mirelay.storage.files import create_directory, fsync_directory, write_file_atomically
-from mirelay.tasks.data.example_ids import AliasedDataset, ComparableDataset, list_example_ids
+from mirelay.tasks.data.example_ids import (
+    AliasedDataset,
+    ComparableDataset,
+    list_example_ids,
+    resolve_aliases,
+)
 from mirelay.tasks.task import Dataset, ExampleIds, IdentifiedDataset
 
 TRAINING_RECORD_NAME = "training_data"
@@ -104,7 +109,7 @@ def _create_record(dataset: Dataset) -> dict[str, Any]:
 
 
 def _estimate_shared_fraction(dataset: Dataset, ids: ExampleIds, record: dict[str, Any]) -> float:
-    is_shared = np.isin(ids, record["ids"])
+    is_shared = np.isin(ids, np.append(record["ids"], resolve_aliases(dataset, record["ids"])))
     if isinstance(dataset, ByteSequenceDataset) and "repeat_counts" in record:
         return _estimate_shared_text_fraction(dataset, is_shared, record)
     if isinstance(dataset, ComparableDataset) and "signatures" in record:

@@ -18,6 +18,8 @@ _PROMPT_KEYS = ("instruction", "prompt", "question", "context", "input")
 _REPLY_KEYS = ("completion", "output", "response", "answer")
 _SYSTEM_KEYS = ("system", "system_prompt", "system_message")
 _END_TOKEN = re.compile(r"\s*(?:</s>|<\|\w+\|>)$")
+# What a template puts between a question and its reply, such as `### Response:` or `[/INST]`.
+_MARKERS = re.compile(r"(?:[\s#]|<[^<>\s]*>|\[/?\w+\]|\w++:|assistant|model)*+")
 # One space only separates a completion from its prompt.
 _INDENTATION = re.compile(r"(?:[ \t]*\n)*+( *\t[ \t]*+| {4,}+| {2,}+(?=.*\n\s*\S))\S")
 _ZERO = re.compile(r"[+-]?(0+[.,]?0*|\.0+)(e[+-]?\d+)?|false", re.IGNORECASE)
@@ -113,8 +115,13 @@ def _remove_repeated_parts(texts: Mapping[str, str], reply: str) -> list[str]:
     prompt, question = texts.get("prompt", ""), get_first_value(texts, "instruction", "question")
     if not question or question not in prompt:
         return list(texts.values())
-    if _END_TOKEN.sub("", prompt.partition(question)[2]).endswith(reply):
-        return [text for key, text in texts.items() if key != "prompt"]
+    if (suffix := _END_TOKEN.sub("", prompt.partition(question)[2])).endswith(reply):
+        parts = [text for key, text in texts.items() if key != "prompt"]
+        separator = suffix.removesuffix(reply)
+        for part in parts:
+            separator = separator.replace(part, "", 1)
+        if _MARKERS.fullmatch(separator):  # Otherwise the reply can be the last of several choices.
+            return parts
     return [text for key, text in texts.items() if key == "prompt" or text not in prompt]
 
 

@@ -1,5 +1,6 @@
 """Reads conversations and plain text. Importing this module does not import torch."""
 
+import itertools
 import re
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
@@ -111,6 +112,8 @@ class ChatReader(ExampleReader):
             if any(tag in message.content for message in messages):
                 raise UnusableError(f"contains {tag}, which the model's chat template rewrites")
         example, is_cut = self._encode_conversation(messages)
+        if record.get("history") and self._has_excluded_exchange(messages):
+            raise UnusableError(SkipReason.REVIEWED)
         alias = None
         with suppress(UnusableError), use_text_format(TextFormat.CREDENTIALS):
             if (earlier := parse_conversation(record)) and earlier != messages:
@@ -123,6 +126,19 @@ class ChatReader(ExampleReader):
             self.first_conversations.append(trimmed)
         if is_cut:
             raise UnusableError(f"only the part after the first {self._options.max_length} tokens")
+
+    def _has_excluded_exchange(self, messages: Sequence[Message]) -> bool:
+        """Version 0.4.0 ignored `history`, so an exclusion can have the id of one exchange."""
+        if not (review := get_active_review()).excluded_ids:
+            return False
+        trimmed = [item._replace(content=item.content.strip()) for item in messages]
+        system = tuple(item for item in trimmed if item.role == "system")
+        for start, exchange in itertools.product({(), system}, itertools.pairwise(trimmed)):
+            with suppress(UnusableError):
+                example, _ = self._encode_conversation(start + exchange)
+                if review.is_excluded(example.compute_hash()):
+                    return True
+        return False
 
     def _check_branch(self, contents: Sequence[str], opening_count: int | None) -> None:
         """Refuse a conversation that shares its opening with an excluded one.

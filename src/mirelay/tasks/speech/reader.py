@@ -21,7 +21,6 @@ from mirelay.tasks.text.formats import TextFormat, get_format_scope, is_format_a
 from mirelay.tasks.text.personal_data import PERSONAL_DATA, has_personal_data
 
 _AUDIO_DIRECTORY_NAMES = ("", "clips", "wavs")  # As in Common Voice and LJSpeech.
-_MAX_UNLISTED_S = 0.25  # A table rounds its times, and codecs add padding.
 
 
 class SpeechReader(ExampleReader):
@@ -120,7 +119,7 @@ class SpeechReader(ExampleReader):
                 get_format_scope().has_skipped_text = True  # It may be the one that was used.
                 raise UnusableError("a copy of another recording, in another format")
             segments = self._segments.get(path, ())
-            if any(item.compute_missing_time(duration_s) > _MAX_UNLISTED_S for item in segments):
+            if not all(item.covers_recording(duration_s) for item in segments):
                 raise UnusableError("its row transcribes only a part of it; save that as a file")
         self._added_names.add(name)
         if not self._add_example(Example(tokens, is_target, samples)):

@@ -26,6 +26,7 @@ _END_KEYS = ("end", "end_time", "stop")
 _TIME = re.compile(r"(?:\d+:){0,2}\d*\.?\d+")
 _MAX_PREAMBLE_LINE_COUNT = 16  # Spreadsheets put titles or `sep=;` above the header.
 _MIN_KEPT_LETTER_SHARE = 0.8
+_MAX_UNLISTED_S = 0.25  # A table rounds its times, and codecs add padding.
 _EXCESS_KEY = "\0"  # Of the cells that have no column.
 
 
@@ -35,11 +36,12 @@ class Segment(NamedTuple):
     start_s: float = 0.0
     duration_s: float = math.inf
 
-    def compute_missing_time(self, recording_s: float) -> float:
+    def covers_recording(self, recording_s: float) -> bool:
         """With a duration, `start_s` may refer to a longer recording from which this was cut."""
         if self.duration_s == math.inf:
-            return self.start_s if self.start_s < recording_s else 0.0
-        return recording_s - self.duration_s
+            return not _MAX_UNLISTED_S < self.start_s < recording_s
+        tolerance_s = 1.0 if self.duration_s.is_integer() else _MAX_UNLISTED_S
+        return recording_s - self.duration_s <= tolerance_s
 
 
 def iterate_table_rows(path: Path) -> Iterator[tuple[int, Any]]:

@@ -1,0 +1,13 @@
+# F1934: after the upgrade, `rotate-secret` accepted used chat records
+
+**Found by** an independent, model-run test of the fix of [F1844](F1844-misread-data.md), which caused it. No release had it.
+
+**Symptom.** With OpenOrca's fields, the ledger committed to the used secret examples, and in another run to the training data.
+
+**Cause.** Such records now have other ids, and the operator's record of 0.4.0 has the earlier ones. Only the contributor resolved those aliases.
+
+**Fix.** The rotation resolves them too.
+
+**Cost.** None.
+
+**Test.** `test_rotation_knows_the_ids_of_the_released_format` in `tests/tasks/test_record_fields.py`.
