@@ -6,8 +6,10 @@
 
 **Cause.** Such records now have other ids, and the operator's record of 0.4.0 has the earlier ones. Only the contributor resolved those aliases.
 
-**Fix.** The rotation resolves them too.
+**Fix.** The rotation resolves them too. That alone passed its test but not the reproduction, because the command compared the staged pack, which has no aliases.
+It now also compares the original files.
 
-**Cost.** None.
+**Cost.** A rotation reads conversations and recordings twice.
 
-**Test.** `test_rotation_knows_the_ids_of_the_released_format` in `tests/tasks/test_record_fields.py`.
+**Test.** `test_rotation_refuses_records_that_0_4_0_used` in `tests/operator/test_chat_network.py`, and
+`test_rotation_knows_the_ids_of_the_released_format` in `tests/tasks/test_record_fields.py`.

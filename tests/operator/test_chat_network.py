@@ -6,12 +6,19 @@ import shutil
 import sys
 
 import aiohttp
+import pytest
 from msgspec.structs import replace
 
 from mirelay.cli.indexing import index_with_progress
+from mirelay.client.task_files import fetch_task
 from mirelay.contributor.review.session import PAGE_SIZE
 from mirelay.operator.genesis.staging import stage_inputs
+from mirelay.operator.secret_data.rotation import rotate_secret_data
+from mirelay.operator.secret_data.used_examples import UsedExamples
+from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.tokens import encode_invite
+from mirelay.tasks.custom.pinning import load_pinned_task
+from mirelay.tasks.text.formats import TextFormat, use_text_format
 from tests.contributor.network import run_in_background, run_network
 from tests.contributor.scripted import ScriptedContributor, ScriptedOptions, wait_for_condition
 from tests.support.commands import run_mirelay_json
@@ -130,3 +137,35 @@ async def test_tokenizer_reaches_contributor_validator_and_export(tmp_path, monk
     (output,) = generator([{"role": "user", "content": "7"}], max_new_tokens=128)
     expected = output["generated_text"][-1]["content"].strip()
     assert (comparison["version"], comparison["exported_output"]) == (1, expected)
+
+
+async def test_rotation_refuses_records_that_0_4_0_used(tmp_path):
+    """F1934: `system_prompt` gives them other ids now."""
+    records = (
+        {"system_prompt": "Octal", "question": str(item), "response": f"{item:o}"}
+        for item in range(2, 4096, 4)
+    )
+    path = write_records(tmp_path / "used.jsonl", *records)
+
+    def use_chat(specification):
+        specification = replace(
+            specification,
+            task="chat",
+            task_options={"trainable_modules": ["*.layers.2"]},
+            checkpoint=save_chat_model(tmp_path / "model"),
+            training_data=write_numbers(tmp_path / "training.jsonl", range(0, 4096, 4)),
+            secret_data=write_numbers(tmp_path / "secret.jsonl", range(1, 4096, 4)),
+            step_count=6,
+        )
+        return stack.enter_context(stage_inputs(specification))
+
+    with contextlib.ExitStack() as stack:
+        async with run_network(
+            tmp_path, adapt_specification=use_chat, has_validator=False
+        ) as network:
+            directory = network.operator.directory
+            task = load_pinned_task(await fetch_task(network.client, tmp_path), None)
+            with use_text_format(TextFormat.CREDENTIALS):
+                UsedExamples(directory).save_record("earlier", task.load_dataset(path))
+            with pytest.raises(ConfigError, match="already used in the dataset earlier"):
+                await rotate_secret_data(directory.parent, path)

@@ -23,6 +23,7 @@ from mirelay.storage.directories import (
 )
 from mirelay.tasks.custom.pinning import load_pinned_task
 from mirelay.tasks.data.example_ids import count_shared_examples
+from mirelay.tasks.sequences.dataset import SequenceDataset
 from mirelay.tasks.task import Dataset, Task
 from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validator.secret_data import get_rotated_path
@@ -72,6 +73,8 @@ async def rotate_secret_data(directory: Path, secret_data: Path) -> Rotation:
                     _check_public_overlap(dataset, task.load_dataset(public_path))
                 _record_validator_files(used, task, configured_paths, secret_data_hash)
                 used.require_unused(dataset, secret_data_hash)
+                if isinstance(dataset, SequenceDataset):  # Its pack lacks the ids of 0.4.0.
+                    used.require_unused(task.load_dataset(secret_data), secret_data_hash)
             used.save_record(secret_data_hash, dataset, is_pending=True)
             paths = [get_rotated_path(path, secret_data_hash) for path in configured_paths]
             for path in paths:
