@@ -34,7 +34,7 @@ In `test_cut_off_follower.py`, the scripted contributor ended on an overtaken po
 At that commit, a reader who had not seen the code ran `make demo`, the demo from a wheel and from a git URL, and the tutorial to a paid turn and an export.
 The tutorial's install lacked the constraints file, a port was in use, and two commands with default threads stalled on shared cores. The tutorial now covers all three.
 
-## Real photos after the fixes of 0.5.0
+## After the fixes of 0.5.0
 
 `scenarios/real/fine-tuning.toml` without its reference ran once on each commit, with seed 7, on a busy machine.
 
@@ -45,6 +45,8 @@ The tutorial's install lacked the constraints file, a port was in use, and two c
 
 The second run refused no honest turn, broke no promise, and raised the accuracy from 0.638 to 0.767. Both suspended pay within 25 versions, although `init` predicted 146 to 341.
 In the first, one turn of level 9 ended the suspension for about 60 versions. Two runs cannot tell that from chance, so the cost of [F1710](bugs/F1710-product-with-the-metric.md) on this workload is not established.
+
+The deterministic simulator had no failure in 20,000 seeds from 190000000, at 4dc13dc8. [The promise check](promise-check.md#the-harmful-member-reaches-the-gate-again) failed there.
 
 ## Before that
 

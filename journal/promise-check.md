@@ -419,3 +419,7 @@ A contributor's or validator's copy of the frozen blobs has no fsync. After a po
 After seed 1091, the harmful member had been trained on its parent, and its deltas then failed only the exact check of the norm. A model-run reading of the history counted that as a weaker check.
 `stale_harm` now keeps its delta for an earlier parent, and both are scaled to the cap. In the first 80 versions of one run on 4 busy cores, the secret tests refused 8 of them, a revert voided 4, and none was accepted.
 That run was stopped before its checker.
+
+The first whole run with them, seed 1901 at 4dc13dc8 on a busy machine, **failed**: the gate accepted 7 of the 25 such turns that reached a verdict. The six whose ids the report lists changed the loss by -0.001 to 0.077, far below the
+checker's limit of 1.4 for any other turn, and none earned a credit. That is the open [F68](bugs/F68-poison-in-lineage.md). The check was not loosened, so it fails until that is fixed. Whether 0.4.0 accepts as many was not run.
+No other promise was broken, and every mutation was detected.
