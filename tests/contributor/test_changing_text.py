@@ -53,12 +53,17 @@ def test_upload_allows_only_appended_text(task, tmp_path, monkeypatch, change):
             check.require_allowed_examples(ids, trainer)
 
 
+@pytest.mark.parametrize("example", [(), ("Keep it short.", "OK.")])
 @pytest.mark.parametrize("is_saved_prompt", [False, True])
-async def test_exclusion_spares_other_uses_of_a_saved_prompt(task, tmp_path, is_saved_prompt):
+async def test_exclusion_spares_other_uses_of_a_saved_prompt(
+    task, tmp_path, is_saved_prompt, example
+):
     """Otherwise the others are regenerated replies to the same prompt."""
-    start = (OPENING, "Sure.", "Where is Ann?")
+    start = (OPENING, "Sure.", *example, "Where is Ann?")
     others = [
-        (OPENING, "Sure.", f"Trip {index}?", "Go") if is_saved_prompt else (OPENING, f"No {index}")
+        (OPENING, "Sure.", *example, f"Trip {index}?", "Go")
+        if is_saved_prompt
+        else (OPENING, f"No {index}")
         for index in range(20)
     ]
     records = [(*start, "Home"), (*start, "Away"), ("Hi", "Yes"), *others]

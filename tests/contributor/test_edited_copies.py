@@ -10,6 +10,7 @@ from mirelay.tasks.text.files import scan_text_files
 from mirelay.tasks.text.formats import TextFormat
 from tests.contributor.test_review import create_specification, list_keys, start_session
 from tests.contributor.test_used_text import EDITS, TEXT, Contribution, create_text
+from tests.support.known_bugs import expect_failure
 from tests.tasks.sequence_models import create_conversation, write_records, write_tone
 from tests.tasks.test_chat import import_chat
 from tests.tasks.test_recording_segments import convert_recording
@@ -109,3 +110,35 @@ async def test_exclusion_covers_edited_copies_of_a_file(chat, tmp_path, name):
     else:
         with refresh_selection(state, specification, root).activate():
             assert [file.path for file in scan_text_files(root).files] == [b"other.txt"]
+
+
+def list_usable_texts(tmp_path, excluded_text, **other_texts):
+    (root := tmp_path / "data").mkdir()
+    (state := StateDirectory(tmp_path / "state")).path.mkdir()
+    for name, text in {"excluded": excluded_text, **other_texts}.items():
+        (root / f"{name}.txt").write_text(text)
+    specification = create_specification("next-byte", {})
+    confirm_selection(state, specification, root, exclude=["excluded.txt"])
+    with refresh_selection(state, specification, root).activate():
+        return [file.path for file in scan_text_files(root).files]
+
+
+def test_exclusion_covers_an_earlier_and_shorter_copy(tmp_path):
+    """F1937."""
+    texts = {"backup": TEXT[: len(TEXT) * 3 // 10], "other": create_text(2)}
+    assert list_usable_texts(tmp_path, TEXT, **texts) == [b"other.txt"]
+
+
+@expect_failure("F1936: a file that has most of an excluded file's text counts as its copy")
+def test_exclusion_of_a_short_note_spares_files_with_its_footer(tmp_path):
+    footer = create_text(1, 10)
+    texts = {f"letter{index}": create_text(2 + index) + footer for index in range(20)}
+    assert len(list_usable_texts(tmp_path, f"See you soon. {footer}", **texts)) == 20
+
+
+@expect_failure("F1941: duplicates are left out only after the review page has listed them")
+async def test_review_lists_no_duplicate_that_turns_leave_out(chat, tmp_path):
+    start = ("My neighbor is ill.", "Cook")
+    records = create_conversation(*start), create_conversation(*start, "And?", "Visit")
+    write_records(tmp_path / "a.jsonl", *records)
+    assert list(list_keys(await start_session(tmp_path, chat, "a.jsonl"))) == ["a.jsonl:2"]

@@ -18,6 +18,7 @@ PAYMENTS = [
     Payment(1, "pay-01", "b" * 64, 5000, "Zoë", {"Serial-1": 4000, "-2": 900}),
     Payment(1, "pay-02", "c" * 64, 77, "payee", {}),
 ]
+UNPAID = Payment(1, "", "", 0, "", {})
 TEXT = encode_payments(NETWORK_ID, PAYMENTS).decode("utf-8-sig")
 HEADER, FIRST_ROW, SECOND_ROW = TEXT.splitlines(keepends=True)
 
@@ -104,12 +105,15 @@ def test_account_with_many_vouchers_does_not_block_payouts(tmp_path):
 
 
 def test_deleted_row_can_be_stated_as_unpaid(tmp_path):
-    assert load_texts(tmp_path, HEADER + FIRST_ROW + ",1,,,unpaid,,,2 of 2") == PAYMENTS[:1]
+    assert load_texts(tmp_path, HEADER + FIRST_ROW + ",1,,,unpaid,,,2 of 2") == [
+        UNPAID,
+        PAYMENTS[0],
+    ]
 
 
 def test_unpaid_row_does_not_use_up_its_payment_id(tmp_path):
     """The next batch repeats that id, so the payment system refuses it if it was paid after all."""
-    assert load_texts(tmp_path, TEXT.replace(",77,", ",Unpaid ,")) == PAYMENTS[:1]
+    assert load_texts(tmp_path, TEXT.replace(",77,", ",Unpaid ,")) == [UNPAID, PAYMENTS[0]]
 
 
 def test_format_2_has_only_the_paid_rows(tmp_path):

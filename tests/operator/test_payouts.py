@@ -7,7 +7,12 @@ import pytest
 from msgspec.structs import replace
 
 from mirelay.ledger.machine import Ledger
-from mirelay.operator.payments.payout_files import Payment, PayoutError, load_payments
+from mirelay.operator.payments.payout_files import (
+    Payment,
+    PayoutError,
+    encode_payments,
+    load_payments,
+)
 from mirelay.operator.payments.payouts import WithdrawalTotals, compute_batch
 from mirelay.protocol import commands, events
 from mirelay.protocol.commands import GateDecision
@@ -336,3 +341,14 @@ def test_redeemer_of_a_smaller_replacement_bears_only_its_amount(driver):
     driver.withdraw_credits(SECOND, 4000)
     assert driver.pay_batch() == [0, 3000, 0]
     assert driver.export_batch().overpaid_amounts == {FIRST.public_key: 4000}
+
+
+def test_batch_without_a_paid_row_is_due_again_under_its_keys(driver):
+    """F1940."""
+    driver.redeem_voucher(FIRST, 5000)
+    driver.withdraw_credits(FIRST, 4321)
+    (payment,) = driver.export_batch().payments
+    text = encode_payments(driver.state.network_id, [payment]).decode()
+    (driver.payment_system.directory / "1.csv").write_text(text.replace(",4321,", ",unpaid,"))
+    export = driver.export_batch(2)
+    assert (export.payments, export.overpaid_amounts) == ([replace(payment, batch=2)], {})

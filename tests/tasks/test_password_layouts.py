@@ -18,12 +18,23 @@ TEMPLATES = [
 @pytest.mark.parametrize("separator", [" ", "\n", "\r\n", "\n    ", "\n> ", "\xa0"])
 @pytest.mark.parametrize("template", TEMPLATES)
 def test_password_is_found_with_any_whitespace(template, separator):
-    for value in ("Zebra7Lake", "hunter2", "839201", "Zeb(ra)4821"):
+    for value in (
+        "Zebra7Lake",
+        "hunter2",
+        "839201",
+        "Zeb(ra)4821",
+        "Zebra.4000x",
+        "#Zebra41",
+        "!Zebra43",
+    ):
         assert has_secret(template.replace(" ", separator).format(value)), value
 
 
-def test_password_of_letters_is_found_in_xml():
-    assert has_secret("<password>swordfish</password>")
+@pytest.mark.parametrize(
+    "value", ["swordfish", "Sunshine!", "staple-horse-battery", "c2VjcmV0IQ=="]
+)
+def test_password_of_letters_is_found_in_xml(value):
+    assert has_secret(f"<password>{value}</password>")
 
 
 @pytest.mark.parametrize(

@@ -173,7 +173,7 @@ class Trainer:
             raise InsufficientDataError(
                 f"{self._data_path} has {len(self.indices)} unused examples of "
                 f"{len(self._order.indices)}, and a turn needs {min_count}. A turn on "
-                "used examples earns nothing, so continue with new data."
+                "used examples earns nothing, so continue with new data. Copies count as used."
             )
 
     def _postpone_examples(self, *id_arrays: ExampleIds) -> int:

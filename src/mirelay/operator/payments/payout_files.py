@@ -96,7 +96,10 @@ def load_payments(network_id: str, paths: Iterable[Path]) -> list[Payment]:
                 )
             payments[payment.payment_id] = path, payment
     _require_every_row(all_rows)
-    return [payment for _, payment in payments.values()]
+    # A batch exists also if none of its rows was paid.
+    batches = sorted({row.batch for row in all_rows if row.payment is None})
+    unpaid = [Payment(batch, "", "", 0, "", {}) for batch in batches]
+    return unpaid + [payment for _, payment in payments.values()]
 
 
 def _require_every_row(rows: Iterable[_Row]) -> None:

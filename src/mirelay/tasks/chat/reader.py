@@ -141,20 +141,15 @@ class ChatReader(ExampleReader):
         return False
 
     def _check_branch(self, contents: Sequence[str], opening_count: int | None) -> None:
-        """Refuse a conversation that shares its opening with an excluded one.
-
-        If that is a saved prompt, they must share the next two messages too.
-        """
-        if opening_count is None:
-            self._check_exclusion(contents)
+        """Refuse a conversation that shares more than a saved prompt with an excluded one."""
+        self._check_exclusion(contents)
+        if opening_count is None or not (excluded_ids := get_active_review().excluded_ids):
             return
-        prefixes, longer_count = hash_prefixes(contents), opening_count + 2
-        opening_id = compute_content_id(b"opening", prefixes[opening_count - 1])
-        self.content_ids[self._get_location()].add(opening_id)
-        self._check_exclusion(contents, longer_count)
-        if opening_id in get_active_review().excluded_ids:
-            self._branches[opening_id].update(prefixes[longer_count - 1 : longer_count])
-            if opening_id not in self._saved_prompt_ids:
+        prefixes = hash_prefixes(contents)
+        count = sum(compute_content_id(b"prefix", item) in excluded_ids for item in prefixes)
+        if count >= opening_count:
+            self._branches[prefixes[count - 1]].update(prefixes[count + 1 : count + 2])
+            if prefixes[count - 1] not in self._saved_prompt_ids:
                 raise UnusableError(SkipReason.REVIEWED)
 
     def _encode_conversation(self, messages: Sequence[Message]) -> tuple[Example, bool]:

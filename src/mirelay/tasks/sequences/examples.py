@@ -136,16 +136,12 @@ class ExampleReader(ABC):
         path, line_number = self._location
         return os.fsencode(path.relative_to(self._root).as_posix()), line_number
 
-    def _check_exclusion(self, parts: Sequence[str], shared_count: int | None = None) -> None:
-        """Refuse an item whose messages or lines continue, or begin, an excluded item's.
-
-        It is also refused if the two items share their first `shared_count` parts.
-        """
+    def _check_exclusion(self, parts: Sequence[str]) -> None:
+        """Refuse an item whose messages or lines continue, or begin, an excluded item's."""
         prefixes = hash_prefixes(parts)
-        shared_prefixes = prefixes[shared_count - 1 : shared_count] if shared_count else []
         self.content_ids[self._get_location()].update(
             (compute_content_id(b"prefix", item) for item in prefixes),
-            (compute_content_id(b"whole", item) for item in prefixes[-1:] + shared_prefixes),
+            (compute_content_id(b"whole", item) for item in prefixes[-1:]),
         )
         if (excluded_ids := get_active_review().excluded_ids) and (
             any(compute_content_id(b"whole", item) in excluded_ids for item in prefixes)

@@ -10,6 +10,7 @@ from mirelay.tasks.text.passages import PassageIndex
 
 _WINDOW_LENGTH = 32
 _SAMPLE_COUNT = 64
+_EXCERPT_SAMPLE_COUNT = 8  # An excerpt has about that many samples if it is an eighth of the file.
 
 
 def list_passage_ids(content: bytes) -> set[bytes]:
@@ -21,7 +22,7 @@ def list_passage_ids(content: bytes) -> set[bytes]:
 
 
 def is_excluded_text(content: bytes) -> bool:
-    """Return whether `content` has about half of an excluded file's text, or more."""
+    """Return whether `content` has half of an excluded file's text, or is a long excerpt of it."""
     if not (ids := get_active_review().excluded_ids):
         return False
     excluded, matches, lowest = _sort_ids(ids), set[int](), np.zeros(0, np.uint64)
@@ -29,7 +30,8 @@ def is_excluded_text(content: bytes) -> bool:
         is_match = excluded.take(excluded.searchsorted(hashes), mode="clip") == hashes
         matches.update(hashes[is_match].tolist())
         lowest = _select_lowest(lowest, hashes)
-    return 2 * len(matches) >= len(lowest)
+    is_excerpt = matches.issuperset(lowest[:_EXCERPT_SAMPLE_COUNT].tolist())
+    return is_excerpt or 2 * len(matches) >= len(lowest)
 
 
 def _select_lowest(lowest: NDArray[np.uint64], hashes: NDArray[np.uint64]) -> NDArray[np.uint64]:

@@ -100,7 +100,8 @@ _PROSE_CREDENTIAL = re.compile(
 # A letter and a digit among at least 6 characters, or six digits. It is no call, path or attribute.
 _SYMBOL_VALUE = (
     rf"(?:(?=[!-~]{{0,64}}[a-z])(?=[^\s<>/=]{{0,64}}\d){_NO_IDENTIFIER}"
-    r"(?!\w*[(\[][^)\] ]*[)\]](?!\w))[a-z\d][a-z\d!@#$%&*_+?^~()\[\]-]{5,128}+(?![{=/]|\.\w)|\d{6})"
+    r"(?!\w*[(\[][^)\] ]*[)\]](?!\w))[a-z\d!@#]"
+    r"(?:[a-z\d!@#$%&*_+?^~()\[\]-]|\.(?=\d)){5,128}+(?![{=/]|\.\w)|\d{6})"
 )
 _ANY_LABEL = re.compile(f"{_PASSWORD_LABEL}|pass")
 _QUOTED_LINE_BREAK = re.compile(r"\n[> \t]*")
@@ -116,7 +117,7 @@ _WRAPPED_CREDENTIAL = re.compile(
     r"""|"[\w.-]{0,24}password"(?: value="|>))"""
     rf"{_OPENING}{_SYMBOL_VALUE}"
     r"|<[\w:-]{0,24}(?:password|passwd|passphrase|pwd)>"
-    rf" ?{_DESCRIPTION}[^\W\d_]{{6,64}} ?</"
+    rf" ?{_DESCRIPTION}[\w!@#][^\s<]{{5,128}} ?</"
     rf"""|(?<![^ "'`*“«„]){_SYMBOL_VALUE}["'`”»]? (?:is|was|as) (?:my|our|the|your|his|her|their)"""
     rf"(?: \w{{1,20}}){{0,2}} {_PASSWORD_LABEL}(?! ?[\w-])"
 )
