@@ -48,6 +48,16 @@ In the first, one turn of level 9 ended the suspension for about 60 versions. Tw
 
 The deterministic simulator had no failure in 20,000 seeds from 190000000, at 4dc13dc8. [The promise check](promise-check.md#the-harmful-member-reaches-the-gate-again) failed there.
 
+The 106 reproductions of the bugs of b5408f5b ran once at 52281eca. Two that need the hub ran at cf26dc28 instead.
+
+| Count | Result |
+|---|---|
+| 98 | Passed |
+| 1 | **Showed F1785's stalled mirror,** which was fixed again, and then passed. |
+| 1 | **Shows the open F1780.** |
+| 5 | Did not reach their case, because a fix removes its precondition: those of F1761, F1766, F1709, F1776 and F1840. A replacement of each passes. |
+| 1 | Did not run, because that environment lacked timm. |
+
 ## Before that
 
 | Test | Commit | Result |
