@@ -34,6 +34,9 @@ _TLS_BUFFER_BYTES = 64 * 1024  # asyncio buffers 256 KiB of input and 512 KiB of
 # How long the rest of a refused body is discarded, so that the client can read the refusal.
 _LINGERING_TIME_S = 2.0
 
+# aiohttp closes only the connections whose TLS handshake has ended.
+_closed_servers: weakref.WeakSet[web.Server] = weakref.WeakSet()
+
 RequestHandler = Callable[[web.BaseRequest], Awaitable[web.StreamResponse]]
 
 
@@ -74,6 +77,9 @@ class _HttpProtocol(web.RequestHandler):
             transport.set_read_buffer_limits(_TLS_BUFFER_BYTES)
             transport.set_write_buffer_limits(_TLS_BUFFER_BYTES)
         super().connection_made(transport)
+        if self._manager in _closed_servers:
+            self.close()
+            transport.abort()
 
     async def shutdown(self, timeout: float | None = None) -> None:
         """Cancel the handler at once. Its client retries at another replica.
@@ -164,11 +170,12 @@ async def serve_internal_port(
 async def _create_http_server(app: web.Application) -> AsyncIterator[web.Server]:
     runner = web.AppRunner(app, shutdown_timeout=2.0)
     await runner.setup()
+    if (server := runner.server) is None:
+        raise RuntimeError("AppRunner.setup created no server.")
     try:
-        if runner.server is None:
-            raise RuntimeError("AppRunner.setup created no server.")
-        yield runner.server
+        yield server
     finally:
+        _closed_servers.add(server)
         await runner.cleanup()
 
 
