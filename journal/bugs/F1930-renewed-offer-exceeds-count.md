@@ -6,8 +6,11 @@
 
 **Cause.** The command reads the remaining count, and then commits a new voucher with it. A redemption in between changes no revision.
 
-**Open.** No fix was tried. Withdrawing the offer first would lose it if the command is interrupted. A revision for each redemption would let a crowd
-of joins delay `--sponsor 0`. The ledger would have to carry the count over. The fix of F1804 stays, because without it the link stranded every
-newcomer.
+**Fix.** The ledger already counts redemptions by the voucher's serial. The new voucher keeps that serial and the offer's `max_count`, so the count carries over, also under rules 4.
+The previous voucher is invalid as before, because only the offer's exact voucher is accepted.
 
-**Test.** The expected failure in `tests/end_to_end/test_join_link.py`.
+**Rejected.** Withdrawing the offer first would lose it if the command is interrupted. A revision for each redemption would let a crowd of joins delay `--sponsor 0`.
+
+**Cost.** None.
+
+**Test.** `test_join_during_a_change_of_the_deposit_is_counted` in `tests/end_to_end/test_join_link.py`.

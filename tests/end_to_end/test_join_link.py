@@ -11,7 +11,6 @@ from mirelay.protocol.links import decode_link
 from mirelay.protocol.network import Role
 from tests.contributor.network import run_network
 from tests.support.commands import run_mirelay_process
-from tests.support.known_bugs import expect_failure
 from tests.support.waiting import wait_until
 
 
@@ -103,7 +102,6 @@ async def test_join_is_repeatable_after_a_withdrawal_of_the_whole_balance(start_
     assert (await join_by_link(directory, link, None)).account.total_balance == 0
 
 
-@expect_failure("F1930: a join between the read and the renewal of the offer is not counted")
 async def test_join_during_a_change_of_the_deposit_is_counted(tmp_path, monkeypatch):
     async with run_network(tmp_path, has_validator=False) as network:
         sponsorship = network.operator.create_sponsorship(400, 2, 60)

@@ -308,10 +308,11 @@ class Operator:
             page, deposit = await client.get_network_page(), (await client.get_parameters()).deposit
         if (offer := page.enrollment.sponsorship) is None or not page.sponsored_deposit_count:
             return
-        if VOUCHER_DECODER.decode(offer.voucher.payload).amount != deposit:
-            offer = self.create_sponsorship(
-                deposit, page.sponsored_deposit_count, offer.max_hourly_count
-            )
+        if (voucher := VOUCHER_DECODER.decode(offer.voucher.payload)).amount != deposit:
+            # The ledger counts redemptions by `serial`, which also determines `redemption_seed`.
+            voucher = msgspec.structs.replace(voucher, amount=deposit)
+            token = VoucherToken.create(self.key, self.invite.network_id, voucher)
+            offer = msgspec.structs.replace(offer, voucher=token.voucher)
             enrollment = msgspec.structs.replace(page.enrollment, sponsorship=offer)
             await self.set_enrollment(enrollment, page.enrollment_revision)
 
