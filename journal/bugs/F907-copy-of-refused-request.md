@@ -25,6 +25,10 @@ reported the refusal never does. This covers withdrawals, challenges, joining an
 The leader now refuses them with the same `state_conflict`, which it already did after every cold start. A client that has read nothing yet needs one more round trip, and one that never signs a checkpoint must start to.
 
 **Limits.** `join_queue` and `leave_queue` need no checkpoint, because tickets are also signed offline. A late copy moves no credits, and gives no turn without the account's signed polls. An answer that asks for a retry, such as
-`overloaded`, is no refusal. Neither is `segment_missing`, or the refusal of `activate_rules` while a machine lacks the release: by reading, a copy of those can apply once the cause is gone.
+`overloaded`, is no refusal. Neither is `segment_missing` for a turn or a verdict, which their clients answer with an upload and the same request.
 
-**Tests.** `tests/ledger/test_refused_request_copies.py`, and `tests/end_to_end/test_refused_requests.py` with a killed leader.
+**Causes outside the ledger.** The leader refuses `activate-rules` while a machine lacks the release, and `set-recipe` if it lacks the metric. Both commands report that as final, and in the simulator a copy of each applied once the cause was gone.
+The rule above cannot cover them, because the cause can end at the same index. The leader now repeats such a refusal of the operator for the rest of its term, and the next leader's bound covers it. Running the command again signs a new nonce.
+The same check could also refuse the retry of a request that was already proposed, and then committed. That retry now waits for the commit.
+
+**Tests.** `tests/ledger/test_refused_request_copies.py`, and `tests/end_to_end/test_refused_requests.py` with a killed leader. `tests/replica/test_refused_operator_requests.py` has the causes outside the ledger.

@@ -112,10 +112,11 @@ class Proposer:
 
     def enqueue_request(self, message: SignedMessage) -> None:
         """Queue a request whose signature is verified, or raise `RequestError`."""
-        self._check_request(message)
         request_id = message.compute_id()
-        if self._proposed_ids.get(message.signer) == request_id:
-            return
+        is_proposed = self._proposed_ids.get(message.signer) == request_id
+        if is_proposed and request_id not in self._state.receipts:
+            return  # It may commit, so its retry must not be refused.
+        self._check_request(message)
         operation = decode_operation(message.payload)
         if self._state.index < self._barrier_index:
             self._is_clock_stopped |= operation.type == "submit_turn"
@@ -291,6 +292,13 @@ class Proposer:
         refuse_retired_rules(self._ledger)
         with self._refused_requests.guard_check(message):
             decided_events = decide_command(self._state, message)
+        with self._refused_requests.guard_leader_check(message):
+            self._check_leader_conditions(message, decided_events)
+
+    def _check_leader_conditions(
+        self, message: SignedMessage, decided_events: list[events.Event]
+    ) -> None:
+        """These depend on the leader's memory and disk, and not on the ledger's state."""
         for event in decided_events:
             if isinstance(event, events.TurnSubmitted):
                 self.scheduler.authorize_submission(event.turn_id)

@@ -13,7 +13,7 @@ import msgspec
 
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.checkpoints import LedgerPosition
-from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.errors import ErrorBody, ErrorCode, RequestError
 from mirelay.protocol.signing import SignedMessage
 from mirelay.replica.log_entries import decode_operation
 
@@ -53,6 +53,7 @@ class RefusedRequests:
         self._state = state
         self._refusal_indexes: OrderedDict[str, int] = OrderedDict()  # By request id.
         self._max_forgotten_index = last_index
+        self._operator_errors: dict[str, ErrorBody] = {}  # By request id.
 
     @contextmanager
     def guard_check(self, message: SignedMessage) -> Iterator[None]:
@@ -66,6 +67,21 @@ class RefusedRequests:
             raise
         if is_guarded:
             self._require_later_checkpoint(message)
+
+    @contextmanager
+    def guard_leader_check(self, message: SignedMessage) -> Iterator[None]:
+        """Repeat each refusal of the operator that the block has raised in this term.
+
+        Its cause can end at the same ledger index, so no checkpoint would distinguish a copy.
+        """
+        if self._operator_errors and (body := self._operator_errors.get(message.compute_id())):
+            raise RequestError.from_body(body)
+        try:
+            yield
+        except RequestError as error:
+            if message.signer == self._state.genesis.operator_key:
+                self._operator_errors[message.compute_id()] = error.body
+            raise
 
     def _record_refusal(self, request_id: str) -> None:
         self._refusal_indexes[request_id] = self._state.index
