@@ -1,4 +1,4 @@
-"""`ledger verify` decides no retired entry again, but checks the invariants of its events."""
+"""`ledger verify` decides no retired entry again, but recomputes its transfers."""
 
 import json
 
@@ -6,13 +6,22 @@ import msgspec
 import pytest
 
 from mirelay.ledger.machine import Ledger
+from mirelay.ledger.rules.review import close_challenge
 from mirelay.ledger.rules.settlement import close_turn
 from mirelay.ledger.verification import LedgerVerificationError, verify_ledger
-from mirelay.operator.configuration.layout import NetworkLayout
+from mirelay.operator.configuration.layout import SIGNING_KEY_FILE, NetworkLayout
+from mirelay.protocol.commands import ReportAudit
 from mirelay.protocol.entries import HeadStatement
-from mirelay.protocol.events import MemberReplaced, Transfer
+from mirelay.protocol.events import (
+    ChallengeOpened,
+    CreditsWithdrawn,
+    MemberReplaced,
+    RequestApplied,
+    Transfer,
+    TurnAudited,
+)
 from mirelay.protocol.network import Member, Role
-from mirelay.protocol.records import Outcome
+from mirelay.protocol.records import Audit, Challenge, Outcome
 from mirelay.protocol.signing import Purpose
 from mirelay.storage.keys import load_key
 from tests.ledger.driver import forge_entry
@@ -27,27 +36,43 @@ class Forger:
 
     def __init__(self, directory):
         self._entries = load_entries(directory / "ledger.jsonl")
-        config = load_replica_config(NetworkLayout(directory / "network"), 0)
+        self._layout = NetworkLayout(directory / "network")
+        config = load_replica_config(self._layout, 0)
         self._key, ledger = load_key(config.signing_key_file), Ledger(self._entries[0])
         for entry in self._entries[1:]:
             ledger.apply_entry(entry)
         self._state = ledger.state
+        self.challenge = next(iter(ledger.state.open_challenges.values()))
         turn_ids = json.loads((directory / "expected.json").read_text())["turn_ids"]
         self.turns = {name: ledger.state.turns[turn_id] for name, turn_id in turn_ids.items()}
 
     def create_payment(self, name):
-        return close_turn(
-            self._state, self.turns[name], Outcome.PAID, "checks_passed", (), reward=100
-        )
+        return self.create_closure(name, Outcome.PAID, reward=self.turns[name].reward or 100)
 
-    def verify_entry(self, time_ms, events):
+    def create_closure(self, name, outcome, **amounts):
+        return close_turn(self._state, self.turns[name], outcome, "checks_passed", (), **amounts)
+
+    def find_applied_request(self, request_type):
+        """Return the events from its `RequestApplied` on, and the commands."""
+        for entry in self._entries:
+            if len(entry.commands) == 1 and request_type in getattr(
+                entry.commands[0], "payload", ""
+            ):
+                return entry.events, entry.commands
+        raise LookupError(request_type)
+
+    def sign_as_validator(self, request):
+        path = self._layout.get_node_directory(Role.VALIDATOR, 0) / SIGNING_KEY_FILE
+        return load_key(path).sign(self._state.network_id, Purpose.REQUEST, request)
+
+    def verify_entry(self, time_ms, events, commands=()):
         last, head = self._entries[-1], self._state.head
         entry = forge_entry(
             last,
             index=last.index + 1,
             previous_hash=last.hash,
             time_ms=time_ms,
-            commands=[],
+            commands=msgspec.to_builtins(commands),
             events=msgspec.to_builtins(events),
         )
         statement = HeadStatement(entry.index, entry.hash, time_ms, head.version, head.weights_hash)
@@ -100,10 +125,46 @@ def test_key_that_the_operator_did_not_request_fails(forger):
         forger.verify_entry(LATE_TIME_MS, [MemberReplaced(member)])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="F1721: retired rules are gone"
-)
 def test_transfer_that_a_replica_forged_fails(forger):
-    with pytest.raises(LedgerVerificationError):
-        transfer = Transfer("reward_pool", forger.turns["audited"].account_id, 1)
+    transfer = Transfer("reward_pool", forger.turns["audited"].account_id, 1)
+    with pytest.raises(LedgerVerificationError, match=r"has Transfer.* against its other events"):
         forger.verify_entry(LATE_TIME_MS, [transfer])
+
+
+@pytest.mark.parametrize(
+    "name", ["withdrawal", "reward", "omitted refund", "forfeit", "audit", "bond", "dismissal"]
+)
+def test_consistent_events_that_a_replica_forged_fail(forger, name):
+    turn, challenge = forger.turns["audited"], forger.challenge
+    account_id = forger.turns["paid"].account_id
+    events = {
+        "withdrawal": [CreditsWithdrawn(account_id, 1, ""), Transfer(account_id, "withdrawn", 1)],
+        "reward": forger.create_closure("audited", Outcome.PAID, reward=abs(turn.reward - 1)),
+        "omitted refund": forger.create_payment("audited")[:1],
+        "forfeit": forger.create_closure("audited", Outcome.OVERTURNED, forfeited=turn.deposit),
+        "audit": [TurnAudited(forger.turns["awaiting_audit"].turn_id, Audit(0, 100, 10**6))],
+        "bond": [
+            ChallengeOpened(Challenge(9, turn.turn_id, account_id, 1, "")),
+            Transfer(account_id, "bond:9", 1),
+        ],
+        "dismissal": close_challenge(challenge, False, ()),
+    }[name]
+    with pytest.raises(LedgerVerificationError, match=r"its other events|a new signed request"):
+        forger.verify_entry(LATE_TIME_MS, events)
+
+
+@pytest.mark.parametrize("request_type", ["fund_pool", "redeem_voucher"])
+def test_request_that_a_replica_applies_again_fails(forger, request_type):
+    with pytest.raises(LedgerVerificationError, match="without a new signed request"):
+        forger.verify_entry(LATE_TIME_MS, *forger.find_applied_request(request_type))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="F1721: the retired pay scale is gone"
+)
+def test_full_reward_for_a_signed_score_of_0_fails(forger):
+    turn_id = forger.turns["awaiting_audit"].turn_id
+    message = forger.sign_as_validator(ReportAudit(turn_id, "0" * 64, 0))
+    events = [RequestApplied(message.compute_id()), TurnAudited(turn_id, Audit(0, 100, 0))]
+    with pytest.raises(LedgerVerificationError):
+        forger.verify_entry(LATE_TIME_MS, events, [message])

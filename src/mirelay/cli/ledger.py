@@ -67,5 +67,8 @@ def verify_entries(file: BinaryIO, as_json: bool) -> None:
         f"Network id: {summary.network_id}"
     )
     if count := summary.retired_entry_count:
-        text += f"\n{count} entries have retired rules. Their own release can check their payments."
+        text += (
+            f"\n{count} entries have retired rules. Only their own release can recompute the "
+            "size of their rewards and fees."
+        )
     print_result(summary, as_json, text)

@@ -9,6 +9,7 @@ import msgspec
 from mirelay.format1.replay import Replay
 from mirelay.ledger.books import LedgerInvariantError
 from mirelay.ledger.machine import Ledger
+from mirelay.ledger.retired_transfers import check_retired_transfers
 from mirelay.protocol.api import Books
 from mirelay.protocol.commands import REQUEST_DECODER, CreateNetwork, ReplaceMember, Request
 from mirelay.protocol.entries import (
@@ -21,7 +22,7 @@ from mirelay.protocol.entries import (
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.events import MemberReplaced
 from mirelay.protocol.network import Role
-from mirelay.protocol.rules_versions import UpgradeRequiredError
+from mirelay.protocol.rules_versions import MIN_RULES_VERSION, UpgradeRequiredError
 from mirelay.protocol.signing import Purpose, SignedMessage
 from mirelay.protocol.types import Message
 from mirelay.protocol.unambiguous_json import require_unambiguous_json
@@ -51,7 +52,7 @@ class VerificationSummary(Message, frozen=True):
     open_turn_count: int
     books: Books
     rules_version: int
-    # Entries of rules that this release has retired. Everything but those rules was checked.
+    # Entries of rules that this release has retired. Their fees and rewards are not recomputed.
     retired_entry_count: int
 
 
@@ -107,6 +108,8 @@ def verify_ledger(lines: Iterable[bytes]) -> VerificationSummary:
                 if ledger.has_retired_rules:
                     retired_count += 1
                     _require_signed_replacements(ledger, entry)
+                    if entry.rules_version < MIN_RULES_VERSION:  # The upgrade is decided again.
+                        check_retired_transfers(ledger, entry)
                 signatures.add_entry(line_number, ledger.state.network_id, entry)
             ledger = _apply_entry(ledger, entry)
             if is_signed := "signed_head" in stored_entry:

@@ -32,7 +32,7 @@ def find_assignment_blocker(state: LedgerState) -> str | None:
 
 
 def assign_turn(state: LedgerState, command: commands.AssignTurn) -> list[Event]:
-    account_id, parameters = command.account_id, state.parameters
+    account_id = command.account_id
     require_ticket(state, account_id)
     agreed_deposit = state.agreed_deposits[account_id]
     require_deposit(state, account_id, min(agreed_deposit, command.max_deposit or agreed_deposit))
@@ -43,7 +43,11 @@ def assign_turn(state: LedgerState, command: commands.AssignTurn) -> list[Event]
             ErrorCode.STATE_CONFLICT,
             f"parent_version={command.parent_version} is not the head {state.head.version}.",
         )
-    turn_id = len(state.turns) + 1
+    return create_assignment(state, account_id)
+
+
+def create_assignment(state: LedgerState, account_id: str) -> list[Event]:
+    turn_id, parameters = len(state.turns) + 1, state.parameters
     sponsored_account = books.get_sponsored_account(account_id)
     sponsored_deposit = min(state.balances.get_amount(sponsored_account), parameters.deposit)
     deposit_account = books.get_deposit_account(turn_id)

@@ -76,18 +76,20 @@ def report_challenge(
 def uphold_challenge(state: LedgerState, challenge: Challenge, findings: Reasons) -> list[Event]:
     turn = state.turns[challenge.turn_id]
     reasons = (Reason("challenge_upheld", {"challenge_id": challenge.challenge_id}), *findings)
+    return _overturn_turn(state, turn, reasons, winner=challenge) + create_award(state, challenge)
+
+
+def create_award(state: LedgerState, challenge: Challenge) -> list[Event]:
+    turn = state.turns[challenge.turn_id]
     # The award is sponsored as far as the deposit was, or a self-challenge would make sponsored
     # credits withdrawable.
     award = state.get_terms(turn).challenge_award
     sponsored_award = min(award, turn.sponsored_deposit)
     sponsored_account = books.get_sponsored_account(challenge.account_id)
-    return [
-        *_overturn_turn(state, turn, reasons, winner=challenge),
-        *books.create_transfers(
-            (books.FORFEITED_POOL, sponsored_account, sponsored_award),
-            (books.FORFEITED_POOL, challenge.account_id, award - sponsored_award),
-        ),
-    ]
+    return books.create_transfers(
+        (books.FORFEITED_POOL, sponsored_account, sponsored_award),
+        (books.FORFEITED_POOL, challenge.account_id, award - sponsored_award),
+    )
 
 
 def _overturn_turn(
