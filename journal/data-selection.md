@@ -31,9 +31,7 @@ A conversation matches if it continues or begins an excluded one, or shares more
 | **Keep the path and the sizes of 16 files. Copy the record after a move, and mark the original as succeeded** | Built. |
 
 The rules of a parent, a subdirectory or a copy apply through a translation of paths. Exclusions always do. Confirmations and `--include` do until the path has its own.
-If a record's directory cannot be found, its exclusions apply at any depth. Its confirmations do not, or a script that replaces its batches would stop.
-A renamed directory that has lost most of its sampled files is recognized by its inode together with its confirmed directories ([F1977](bugs/F1977-renamed-and-replaced-data.md)).
-On another disk, it keeps its exclusions, but is new otherwise.
+If a record's directory cannot be found, its exclusions apply at any depth. Its confirmations apply only to a directory with [the same layout](bugs/F1977-renamed-and-replaced-data.md).
 
 ## The last check
 

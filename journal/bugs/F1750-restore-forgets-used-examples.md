@@ -4,14 +4,18 @@
 
 **Cause.** The records of used examples and of exclusions exist only in the state directory. The ledger must not have them, because the ids would identify private files.
 
-**Fix.** `key restore` marks a new state directory. If the account has taken turns, `contribute` and `service install` refuse to start until the record of used examples
-is copied, or the user declares with `key restore --new-data` that `DATA` needs none.
+**Fix.** `key restore` marks a new state directory. While it is marked, `check`, `contribute` and `service install` require that the record has the account's latest submission
+in the ledger. For a built-in task, they, `review` and `--exclude` also require a copied `selection-*.json`, each with its `review-*.json`. Both are now always written together.
+`key restore --new-data` ends the refusal.
+
+**What failed.** The first fix accepted any record, also an outdated one, needed no exclusions, exempted an account without turns, and let `check` say that the data would do.
 
 **Rejected, by argument.** A record in the key backup is outdated after the next turn, which is the case of a lost disk, and 100,000 ids exceed the backup's 1 MiB.
 Treating all files older than the last turn as used would discard unused ones, and miss files whose times a copy has reset.
 
-**Cost.** A script that restores a key and contributes needs one of those two steps. A lost record stays lost, so only the user can keep its examples out.
+**Cost.** A script that restores a key needs the files or the flag, also if the old machine had no decision, or only one file of 0.4.0's pair.
 
-**Still open.** A model-run reading noted that any record ends the refusal, also an outdated one, and one without the files of exclusions. The first has an expected failure.
+**Limits.** A lost record stays lost, so only the user can keep its examples out. Nothing outside the old machine can tell that copied decisions are outdated.
+The check ends with the first `contribute`, because two machines with different data may share an account.
 
-**Test.** `test_restored_account_knows_its_used_examples`. As an expected failure, it required the record in the backup. It now requires the refusal, after a real turn.
+**Tests.** The three tests of a restored account in `tests/contributor/test_key_backup.py`.

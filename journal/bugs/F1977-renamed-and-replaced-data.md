@@ -1,4 +1,4 @@
-# F1977: a renamed and mostly replaced DATA lost its confirmations and `--include` (partly fixed)
+# F1977: a renamed and mostly replaced DATA lost its confirmations and `--include`
 
 **Found by** the model-run fix of F1737, as a limit of [its design](../data-selection.md).
 
@@ -6,11 +6,12 @@
 
 **Cause.** Only the sample identified a moved directory.
 
-**Fix.** A record also stores the directory's device and inode. If its path is gone, it applies to the directory with that inode, provided that most confirmed directories
-have files. A reused inode number can then only select fewer files, which are listed as skipped.
+**Fix.** If a record's directory is gone, its confirmations and `--include` apply to each DATA without its own that has files in most of the same subdirectories.
+A directory without subdirectories must also have the same inode or name, and a file that `--include` selects.
 
-**Still open.** After a move to another file system, nothing tells such a directory from a new one. Applying every lost record's confirmations would stop a script that replaces its batches.
+**What failed.** The first fix required the inode, which a move to another disk changes. A reused inode alone could also apply an `--include` that matched nothing.
 
-**Cost.** One more field in a selection file.
+**Cost.** While a confirmed directory is deleted or unplugged, a script on another one with its layout skips and lists the further subdirectories, until one `mirelay check` on a terminal.
+The files cannot tell those two cases apart, and only the other error publishes something. A directory that shares neither files nor layout is new.
 
-**Test.** `test_renamed_and_replaced_directory_keeps_its_consent` in `tests/contributor/test_other_data_paths.py`. The move to another disk is its xfail case.
+**Tests.** `test_renamed_and_replaced_directory_keeps_its_consent` and the next two in `tests/contributor/test_other_data_paths.py`.

@@ -31,7 +31,7 @@ class Workspace:
         )
         self.state.path.mkdir()
 
-    def run_command(self, *, answer=None, root=None, **options):
+    def run_command(self, *, answer=None, root=None, task=TASK, **options):
         """`answer` is that to the prompt: True, False, "interrupt", or None without a terminal."""
 
         def confirm(*_, **__):
@@ -43,8 +43,8 @@ class Workspace:
             "mirelay.cli.data_selection._has_terminal", lambda: answer is not None
         )
         self._monkeypatch.setattr(click, "confirm", confirm)
-        confirm_selection(self.state, TASK, root or self.root, **options)
-        refresh_selection(self.state, TASK, root or self.root)
+        confirm_selection(self.state, task, root or self.root, **options)
+        refresh_selection(self.state, task, root or self.root)
 
     async def open_review(self):
         await (session := ReviewSession(self.state, TASK, self.root)).load_items()

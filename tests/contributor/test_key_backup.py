@@ -1,8 +1,8 @@
 import asyncio
 import base64
-import contextlib
 import os
 import pty
+import re
 import shutil
 import subprocess
 import sys
@@ -10,6 +10,7 @@ import termios
 import textwrap
 import time
 import unicodedata
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -21,8 +22,15 @@ from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.tokens import Invite
 from mirelay.storage.keys import KeyFileError
 from tests.contributor.network import run_network
-from tests.support.commands import get_error_message, run_mirelay, run_mirelay_json
-from tests.support.known_bugs import expect_failure
+from tests.contributor.selection_workspace import TASK
+from tests.contributor.selection_workspace import workspace as workspace
+from tests.support.commands import (
+    get_error_message,
+    run_mirelay,
+    run_mirelay_json,
+    run_mirelay_process,
+)
+from tests.tasks.photo_files import write_photos
 
 INVITE = Invite("a" * 64, "authority", ("https://127.0.0.1:1",))
 KEY = SigningKey(bytes(range(32)))
@@ -198,17 +206,52 @@ async def test_restored_account_knows_its_used_examples(tmp_path):
         await verify_contribution(await restore_account("new", "--new-data"))
 
 
-@expect_failure("F1750: any record of used examples ends the refusal, also an outdated one")
-async def test_restored_account_refuses_an_outdated_record(tmp_path):
+@pytest.mark.parametrize("command", ["check", "contribute"])
+async def test_restored_account_refuses_an_outdated_record(tmp_path, command):
+    """F1750: an earlier `check` with a current record does not end that."""
     async with run_network(tmp_path) as network:
         state, restored = await network.create_account(), StateDirectory(tmp_path / "restored")
-        (tmp_path / "key.txt").write_text(encode_backup(state.load_key(), state.load_invite()))
-        arguments = ("key", "restore", tmp_path / "key.txt", "--directory", restored.path)
-        await asyncio.to_thread(run_mirelay, *arguments)
+        restored.restore_key(state.load_key(), state.load_invite())
         await network.contribute(state)
         shutil.copy(state.used_examples_path, restored.path)
-        await network.contribute(state)
-        with restored.lock_device() as device, contextlib.suppress(StateError):
-            data_path = network.create_options().data_path
-            await Session(device, data_path, None, Limits()).verify_contribution(None)
-            raise AssertionError("The record lacks the examples of the second turn.")
+        with restored.lock_device() as device:
+            session = Session(device, network.create_options().data_path, None, Limits())
+            await session.verify_check()
+            await network.contribute(state)
+            with pytest.raises(StateError, match="turn 2 on another machine"):
+                await (
+                    session.verify_check()
+                    if command == "check"
+                    else session.verify_contribution(None)
+                )
+
+
+@pytest.mark.parametrize("missing_kind", ["selection", "review", ""])
+async def test_restored_account_needs_every_file_of_decisions(workspace, tmp_path, missing_kind):
+    """F1750: that includes an account without turns. No command creates such a file meanwhile."""
+    write_photos(workspace.root / "cat/Kids", [1])
+    write_photos(workspace.root / "cat/All", [2])
+    await workspace.exclude_album(b"cat/Kids")
+    paths, workspace.state = (
+        list(workspace.state.path.glob("*.json")),
+        StateDirectory(tmp_path / "new"),
+    )
+    workspace.state.restore_key(KEY, INVITE)
+    for path in paths:
+        if not path.name.startswith(missing_kind):
+            shutil.copy(path, workspace.state.path)
+    for command, *options in (["check", "--exclude", "All"], ["review", "--no-browser"]):
+        arguments = (command, workspace.root, *options, "--directory", workspace.state.path)
+        exit_code, _, errors = await run_mirelay_process(*arguments)
+        assert exit_code == 1 and re.search(f"no exclusions, and .*{missing_kind}-", errors), errors
+    client = AsyncMock()
+    client.get_genesis.return_value.task = TASK
+    client.get_account_or_empty.return_value.turn_ids = ()
+    with workspace.state.lock_device() as device:
+        session = Session(device, workspace.root, None, Limits())
+        with pytest.raises(StateError, match="no exclusions"):
+            await session._require_moved_records(client)
+        for path in paths:
+            shutil.copy(path, workspace.state.path)
+        await session._require_moved_records(client)
+    assert set(workspace.list_labels()) == {"cat/All/2.jpg"}

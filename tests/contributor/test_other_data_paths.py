@@ -10,6 +10,7 @@ from mirelay.contributor.selections import get_record_key
 from mirelay.contributor.turn_examples import TurnExampleCheck
 from tests.contributor.selection_workspace import pack_ids, try_upload
 from tests.contributor.selection_workspace import workspace as workspace
+from tests.contributor.test_review import create_specification
 from tests.tasks.photo_files import write_photos
 
 
@@ -99,20 +100,7 @@ def test_confirmation_of_version_0_4_0_applies_to_a_copy(workspace, tmp_path):
 
 
 @pytest.mark.parametrize("options", [{"answer": True}, {"include": ["All"]}])
-@pytest.mark.parametrize(
-    "keeps_inode",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="F1977: on another disk, a directory with other files looks like a new one",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("keeps_inode", [True, False])
 def test_renamed_and_replaced_directory_keeps_its_consent(
     workspace, tmp_path, options, keeps_inode
 ):
@@ -126,6 +114,23 @@ def test_renamed_and_replaced_directory_keeps_its_consent(
     write_photos(new_root / "cat/Kids", [5])
     for _ in range(2):
         assert set(workspace.list_labels(new_root)) == {"cat/All/4.jpg"}
+
+
+def test_lost_directory_with_another_layout_restricts_nothing(workspace, tmp_path):
+    write_photos((old_root := tmp_path / "old") / "cat/All", [1])
+    workspace.run_command(answer=True, include=["All"], root=old_root)
+    shutil.rmtree(old_root / "cat")
+    write_photos(old_root.rename(workspace.root) / "cat/Other", [2])  # As if the inode were reused.
+    assert set(workspace.list_labels()) == {"cat/Other/2.jpg"}
+
+
+def test_flat_directory_on_another_disk_keeps_its_confirmation(workspace, tmp_path):
+    write_photos(workspace.root, [1])
+    workspace.run_command(answer=True, task=(task := create_specification("masked-photos", {})))
+    write_photos((new_root := tmp_path / "disk" / workspace.root.name), [2])
+    write_photos(new_root / "Kids", [3])
+    shutil.rmtree(workspace.root)
+    assert set(workspace.list_labels(new_root, task, {})) == {"2.jpg"}
 
 
 def test_exclusion_overrides_an_earlier_reset_of_another_path(workspace, tmp_path):

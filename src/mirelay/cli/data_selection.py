@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from mirelay.cli.indexing import format_path
 from mirelay.contributor.data_stamps import has_example_stamps, list_data_files
 from mirelay.contributor.decision_contents import store_origin
+from mirelay.contributor.moved_records import require_moved_decisions
 from mirelay.contributor.selections import (
     DecisionRecord,
     combine_records,
@@ -31,6 +32,7 @@ def store_exclusions(directory: StateDirectory, data_path: Path, exclude: Sequen
     """They apply at once, also to a running turn. No later error or interruption revokes them."""
     if not (exclude and data_path.is_dir() and directory.path.is_dir()):
         return
+    require_moved_decisions(directory)
     patterns = _parse_patterns(
         load_selection(directory, data_path).exclude_patterns, exclude, data_path
     )

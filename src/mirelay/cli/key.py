@@ -10,6 +10,7 @@ import click
 from mirelay.cli.client_options import directory_option
 from mirelay.cli.common import json_option, print_result
 from mirelay.contributor.key_backup import MAX_BACKUP_BYTES, decode_backup, encode_backup
+from mirelay.contributor.moved_records import describe_required_records
 from mirelay.contributor.state import StateDirectory
 from mirelay.storage.files import write_file_atomically
 
@@ -68,7 +69,8 @@ def back_up_key(output: Path | None, is_unencrypted: bool, directory: StateDirec
 @click.option(
     "--new-data",
     is_flag=True,
-    help="Contribute without the old machine's records of used and excluded examples.",
+    help="Contribute without the old machine's records of used and excluded examples, or with "
+    "only those that you have copied.",
 )
 @directory_option
 @json_option
@@ -84,14 +86,8 @@ def restore_key(file: BinaryIO, new_data: bool, directory: StateDirectory, as_js
         lines.append(f"The damaged key file is kept as {damaged_path}.")
     if new_data:
         directory.restore_marker_path.unlink(missing_ok=True)
-    elif not directory.used_examples_path.exists():
-        lines.append(
-            f"The backup has no used examples or exclusions. {directory.describe_missing_records()}"
-        )
-    elif not any(directory.path.glob("selection-*.json")):
-        lines.append(
-            "The backup has no exclusions, labels or confirmations. Before you contribute, copy "
-            f"the old machine's selection-*.json and review-*.json to {directory.path}."
-        )
+    elif directory.restore_marker_path.exists():
+        advice = describe_required_records(directory)
+        lines.append(f"The backup has no used examples or exclusions. {advice}")
     result = {"account_id": signing_key.public_key, "damaged_key_path": damaged_path}
     print_result(result, as_json, "\n".join(lines))

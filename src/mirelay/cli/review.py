@@ -14,6 +14,7 @@ from mirelay.cli.common import run_command
 from mirelay.cli.model_comparison import lock_model_cache
 from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.client.task_files import fetch_task
+from mirelay.contributor.moved_records import require_moved_decisions
 from mirelay.contributor.review.server import serve_review
 from mirelay.contributor.review.session import ReviewSession
 from mirelay.contributor.selections import lock_review
@@ -42,6 +43,7 @@ def review(data: Path, no_browser: bool, directory: StateDirectory) -> None:
 async def _run_review(
     directory: StateDirectory, data_path: Path, temporary_directory: Path, no_browser: bool
 ) -> None:
+    require_moved_decisions(directory)
     async with create_reading_client(directory, None) as client:
         task = await fetch_task(client, temporary_directory)
     with lock_review(directory, data_path):

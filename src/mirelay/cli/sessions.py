@@ -27,9 +27,11 @@ from mirelay.contributor.battery import watch_battery
 from mirelay.contributor.check.readiness import ReadinessCheck, ReadinessReport
 from mirelay.contributor.check.resources import measure_available_disk_bytes, require_resources
 from mirelay.contributor.data_check import require_unused_examples
+from mirelay.contributor.data_stamps import has_example_stamps
 from mirelay.contributor.decision_contents import refresh_selection
 from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.host import Contributor, NoPendingTurnError
+from mirelay.contributor.moved_records import require_moved_decisions, require_moved_examples
 from mirelay.contributor.privacy_terms import (
     infer_shown_guarantee,
     is_notice_current,
@@ -135,7 +137,15 @@ class Session:
             await require_current_client(client)
             await confirm_current_view(client, DEFAULT_TIMEOUT_S)
             await require_open_network(client)
+            await self._require_moved_records(client)
             return await self._verify_limits(client)
+
+    async def _require_moved_records(self, client: NetworkClient) -> None:
+        if (directory := self._device.directory).restore_marker_path.exists():
+            account = await client.get_account_or_empty(self._account_id)
+            await require_moved_examples(directory, client, account.turn_ids)
+            if has_example_stamps((await client.get_genesis()).task):
+                require_moved_decisions(directory)
 
     async def verify_contribution(
         self, max_deposit: int | None, *, can_resume_turn: bool = True
@@ -157,7 +167,9 @@ class Session:
             await require_turn_terms(client, self._account_id, max_deposit)
             await require_open_network(client)
             account = await client.get_account_or_empty(self._account_id)
-            self._device.directory.require_used_examples(has_turns=bool(account.turn_ids))
+            await self._require_moved_records(client)
+            # `check` keeps it, because the old machine may take further turns.
+            self._device.directory.restore_marker_path.unlink(missing_ok=True)
             await infer_shown_guarantee(self._device.directory, client, account.turn_ids)
             deposit = (await client.get_parameters()).deposit
             if not account.turn_ids and account.total_balance < deposit:

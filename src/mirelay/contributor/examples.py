@@ -73,6 +73,9 @@ class UsedExamples:
         submissions = self._map_content().submissions
         return np.frombuffer(submissions[-1].packed_ids if submissions else b"", _ID_TYPE).copy()
 
+    def has_submission(self, weights_hash: str) -> bool:
+        return any(item.version_key[1] == weights_hash for item in self._map_content().submissions)
+
     def add_ids(self, packed_ids: bytes) -> None:
         """Mark ids as used for ever. Adding one again has no effect."""
         packed_ids += self._map_content().packed_ids

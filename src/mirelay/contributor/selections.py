@@ -4,7 +4,7 @@ A decision also applies under every other path to the same files (journal/data-s
 """
 
 import os
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Set
 from contextlib import contextmanager, suppress
 from itertools import islice
 from pathlib import Path
@@ -17,7 +17,14 @@ from msgspec.structs import replace
 
 from mirelay.contributor.state import StateDirectory, StateError, StateFile
 from mirelay.storage.files import lock_files, write_file_atomically
-from mirelay.tasks.data.selection import DataSelection, Exclusion, RelatedSelection, Review
+from mirelay.tasks.data.selection import (
+    DataSelection,
+    Exclusion,
+    RelatedSelection,
+    Review,
+    get_parent_path,
+    matches_any_pattern,
+)
 from mirelay.tasks.photos.cache import list_indexed_directories
 
 DECISION_FILE_PATTERNS = ("selection-*.json", "review-*.json")
@@ -79,8 +86,7 @@ def load_records(
     The original stays, for any later directory at the old path.
     If `data_path` passes through a link, its record stores that path.
     """
-    keys = {path.stem.partition("-")[2] for path in _list_decision_files(directory)}
-    records = {key: _load_record(directory, key) for key in sorted(keys)}
+    records = {key: _load_record(directory, key) for key in _list_record_keys(directory)}
     if data_path is None:
         return records
     own_key, link_path = get_record_key(data_path), _get_unresolved_root(data_path)
@@ -153,7 +159,8 @@ def relate_record(key: str, record: DecisionRecord, data_path: Path) -> RelatedS
             return RelatedSelection(selection)
         # Version 0.4.0 stored the path only with the thumbnails.
         paths = (path for path in list_indexed_directories() if _hash_path(path) == key)
-        is_same = _has_confirmed_files(selection, root, next(paths, root))
+        names = selection.confirmed_directories or frozenset()
+        is_same = _has_common_files(names, root, next(paths, root))
         return RelatedSelection(selection, has_unknown_root=not is_same)
     if (origin_path := Path(os.fsdecode(origin.path))).is_relative_to(root):
         return RelatedSelection(selection, inner_prefix=_get_prefix(origin_path, root))
@@ -161,13 +168,21 @@ def relate_record(key: str, record: DecisionRecord, data_path: Path) -> RelatedS
         return RelatedSelection(selection)
     if origin_path.exists():
         return None
-    # File systems reuse inode numbers, so the confirmed directories must match too.
-    is_renamed = origin.inode == read_inode(root) and (
-        not (selection.confirmed_directories or frozenset()) - {b""}
-        or _has_confirmed_files(selection, root, root)
-    )
-    # Otherwise it may have moved to an unknown location, such as a subdirectory of `root`.
-    return RelatedSelection(selection, has_unknown_root=not is_renamed)
+    # Without its layout, it may have moved to an unknown location, such as below `root`.
+    return RelatedSelection(selection, has_unknown_root=not _has_layout(selection, origin, root))
+
+
+def _has_layout(selection: DataSelection, origin: Origin, root: Path) -> bool:
+    """Return whether `root` can be the lost directory `origin`, with other files."""
+    names = selection.confirmed_directories or set(map(get_parent_path, origin.file_sizes))
+    if names - {b""}:
+        return _has_common_files(names, root, root)
+    # Any directory can have files at its top, and file systems reuse inode numbers.
+    patterns = selection.include_patterns or frozenset([b"*"])
+    if origin.inode == read_inode(root) or Path(os.fsdecode(origin.path)).name == root.name:
+        with suppress(OSError):
+            return any(matches_any_pattern(os.fsencode(p.name), patterns) for p in root.iterdir())
+    return False
 
 
 def read_inode(path: Path) -> tuple[int, int]:
@@ -177,8 +192,8 @@ def read_inode(path: Path) -> tuple[int, int]:
     return 0, 0
 
 
-def _has_confirmed_files(selection: DataSelection, root: Path, original_root: Path) -> bool:
-    """Return whether most confirmed directories have a file of `original_root` in `root` too.
+def _has_common_files(directories: Set[bytes], root: Path, original_root: Path) -> bool:
+    """Return whether most `directories` have a file of `original_root` in `root` too.
 
     A directory is confirmed for the files directly in it. Its name alone says little, because each
     DATA of a classifier has the same classes.
@@ -191,7 +206,7 @@ def _has_confirmed_files(selection: DataSelection, root: Path, original_root: Pa
             return Origin(b"", sizes).count_matching_files(root / name) > 0
         return False
 
-    names = sorted((selection.confirmed_directories or frozenset()) - {b""})
+    names = sorted(directories - {b""})
     sample = names[:: max(1, len(names) // _SAMPLE_COUNT)]
     return 2 * sum(has_common_file(os.fsdecode(name)) for name in sample) > len(sample)
 
@@ -208,10 +223,18 @@ def update_record(
     """Apply `update` to the stored record, so that no other process's decision is overwritten."""
     with lock_files(directory.path):
         new = update(old := _load_record(directory, key))
-        if (review := new.selection.review) != old.selection.review:
-            _write_file(directory.path / f"review-{key}.json", _ReviewFile(review))
-        if (content := _create_selection_file(new)) != _create_selection_file(old):
-            _write_file(directory.path / f"selection-{key}.json", content)
+        for path, content, old_content in zip(
+            _list_record_paths(directory, key), *map(_split_record, (new, old)), strict=True
+        ):
+            if content != old_content or (new != old and not path.exists()):
+                write_file_atomically(path, msgspec.json.encode(content), mode=0o600)
+
+
+def list_missing_decision_files(directory: StateDirectory) -> list[str]:
+    """Each record has both of its files, unless version 0.4.0 was the last to write it."""
+    keys = _list_record_keys(directory) or ["*"]
+    paths = (path for key in keys for path in _list_record_paths(directory, key))
+    return [path.name for path in paths if not path.exists()]
 
 
 def update_review(directory: StateDirectory, key: str, update: Callable[[Review], Review]) -> None:
@@ -266,6 +289,14 @@ def _list_decision_files(directory: StateDirectory) -> list[Path]:
     return [path for pattern in DECISION_FILE_PATTERNS for path in directory.path.glob(pattern)]
 
 
+def _list_record_keys(directory: StateDirectory) -> list[str]:
+    return sorted({path.stem.partition("-")[2] for path in _list_decision_files(directory)})
+
+
+def _list_record_paths(directory: StateDirectory, key: str) -> tuple[Path, Path]:
+    return directory.path / f"review-{key}.json", directory.path / f"selection-{key}.json"
+
+
 def _load_record(directory: StateDirectory, key: str) -> DecisionRecord:
     content = directory.read_file(f"selection-{key}.json", _SelectionFile)
     content = content or _SelectionFile(DataSelection())
@@ -274,14 +305,13 @@ def _load_record(directory: StateDirectory, key: str) -> DecisionRecord:
     return DecisionRecord(selection, content.origin, content.link_paths)
 
 
-def _create_selection_file(record: DecisionRecord) -> _SelectionFile:
+def _split_record(record: DecisionRecord) -> tuple[_ReviewFile, _SelectionFile]:
     selection = replace(record.selection, review=Review(), related_selections=())
-    return _SelectionFile(selection, record.origin, record.link_paths)
+    return (
+        _ReviewFile(record.selection.review),
+        _SelectionFile(selection, record.origin, record.link_paths),
+    )
 
 
 def _get_prefix(path: Path, ancestor: Path) -> bytes:
     return b"".join(os.fsencode(name) + b"/" for name in path.relative_to(ancestor).parts)
-
-
-def _write_file(path: Path, content: StateFile) -> None:
-    write_file_atomically(path, msgspec.json.encode(content), mode=0o600)

@@ -71,7 +71,7 @@ class StateDirectory:
         self.submission_path = path / "submission.msgpack"
         self.used_examples_path = path / "used-examples.msgpack"
         self.signatures_path = path / "signatures-1.npy"  # The number is the format version.
-        # It exists from a `key restore` on a new machine until the used examples are known.
+        # It exists from a `key restore` on a new machine until the old records are known.
         self.restore_marker_path = path / "restored-key"
         self.key_path = path / "key.json"
         self.checkpoint_file = CheckpointFile(path, "mirelay ledger accept-restore")
@@ -106,22 +106,6 @@ class StateDirectory:
             if self._find_intact_invite() is None:  # An existing invite may have newer URLs.
                 self.write_file("invite.json", _InviteFile(invite))
         return damaged_path
-
-    def require_used_examples(self, *, has_turns: bool) -> None:
-        """Raise `StateError` if only another machine knows what the account has trained on."""
-        if has_turns and self.restore_marker_path.exists() and not self.used_examples_path.exists():
-            raise StateError(
-                "This account has taken turns on another machine, and the key backup has neither "
-                f"its used examples nor its exclusions. {self.describe_missing_records()}"
-            )
-        self.restore_marker_path.unlink(missing_ok=True)
-
-    def describe_missing_records(self) -> str:
-        return (
-            f"Copy the old machine's {self.used_examples_path.name}, {self.signatures_path.name}, "
-            f"selection-*.json and review-*.json to {self.path}. If DATA has nothing that was used "
-            "or excluded there, run `mirelay key restore FILE --new-data` instead."
-        )
 
     def find_invite(self) -> Invite | None:
         try:
