@@ -11,6 +11,8 @@ from mirelay.protocol import events
 from mirelay.protocol.records import Outcome
 from mirelay.protocol.steering import Steering
 
+FAILING_AUDIT_TIMEOUT_MS = 3_600_000  # docs/validation.md
+
 
 class PromiseOracle:
     def __init__(self, genesis_entry):
@@ -169,6 +171,12 @@ class PromiseOracle:
         assert event.refunded + event.forfeited == parameters.deposit
         is_accepted = event.turn_id in self.acceptances
         is_overdue = self.is_closed and event.outcome is Outcome.VOIDED
+        if any(reason.code == "audit_failing" for reason in event.reasons):
+            assert is_accepted and event.outcome is Outcome.VOIDED
+            assert event.turn_id not in {*self.audited_turn_ids, *self.lineages[-1]}
+            window_end_ms = self.acceptances[event.turn_id].window_end_ms
+            assert self.last_entry.time_ms >= window_end_ms + FAILING_AUDIT_TIMEOUT_MS
+            is_overdue = True
         assert is_accepted == (event.outcome in (Outcome.PAID, Outcome.OVERTURNED) or is_overdue)
         assert event.forfeited == parameters.deposit * event.outcome.is_forfeiture
         if event.outcome is Outcome.ABANDONED and event.turn_id in self.deferrals:

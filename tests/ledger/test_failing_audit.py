@@ -1,16 +1,24 @@
 """F1786: an accepted turn whose audit raises on every validator."""
 
+import json
+
 import pytest
 
+from mirelay.ledger.rules import administration
 from mirelay.ledger.rules.administration import (
     FAILING_AUDIT_TIMEOUT_MS,
     find_reverted_unaudited_turns,
 )
 from mirelay.protocol import commands
 from mirelay.protocol.api import JobKind
+from mirelay.protocol.reasons import Reason
 from mirelay.protocol.records import Outcome
 from mirelay.scheduling.jobs import JobTable
+from mirelay.simulation.checker.ledger_view import LedgerView
+from mirelay.simulation.checker.promises import CHECKS_BY_PROMISE
+from mirelay.simulation.history import History
 from tests.ledger.driver import DEPOSIT, OPERATOR, WINDOW_MS, LedgerDriver, get_refusal_code
+from tests.ledger.promise_oracle import PromiseOracle
 
 POLL_INTERVAL_MS = 60_000
 
@@ -57,3 +65,37 @@ def test_ledger_refuses_an_early_void():
     (command,) = find_reverted_unaudited_turns(driver.state, time_ms)
     assert get_refusal_code(driver.apply(command)) is not None
     assert len(driver.state.unaudited_turns) == 1
+
+
+def list_violations(driver):
+    ledger = LedgerView(list(map(json.loads, driver.export_lines())))
+    checks = (check for promise in (2, 4, 5) for check in CHECKS_BY_PROMISE[promise])
+    return [message for check in checks for message in check(ledger, History([]))]
+
+
+def run_oracle(driver):
+    oracle = PromiseOracle(driver.entries[0])
+    for entry in driver.entries[1:]:
+        oracle.check_entry(entry)
+
+
+def test_checkers_accept_the_void():
+    run_leader(driver := create_driver(), 2 * FAILING_AUDIT_TIMEOUT_MS)
+    assert driver.get_settlement(1)[0] is Outcome.VOIDED
+    assert list_violations(driver) == []
+    run_oracle(driver)
+
+
+@pytest.mark.parametrize("defect", ["early", "in_lineage", "audited"])
+def test_checkers_detect_a_void_against_the_rule(defect, monkeypatch):
+    driver = create_driver(is_reverted=defect != "in_lineage")
+    if defect == "audited":
+        driver.report_audit(1)
+        driver.start_challenge(1)  # It delays the payment.
+    driver.advance_time(WINDOW_MS + FAILING_AUDIT_TIMEOUT_MS - (defect == "early"))
+    command = commands.VoidTurn(1, (Reason("audit_failing", {"timeout_ms": 1}),))
+    monkeypatch.setattr(administration, "find_reverted_unaudited_turns", lambda *_: [command])
+    driver.apply(command)
+    assert list_violations(driver) == ["turn 1 closed as voided with 1 accepted versions"]
+    with pytest.raises(AssertionError):
+        run_oracle(driver)

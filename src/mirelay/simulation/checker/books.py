@@ -7,6 +7,7 @@ from mirelay.simulation.checker.ledger_view import Event, LedgerView
 from mirelay.simulation.history import History
 
 _ACCEPTED_OUTCOMES = ("paid", "overturned")
+_FAILING_AUDIT_TIMEOUT_MS = 3_600_000
 
 
 def check_single_settlement(ledger: LedgerView, history: History) -> Iterator[str]:
@@ -33,9 +34,8 @@ def check_outcome_amounts(ledger: LedgerView, history: History) -> Iterator[str]
             yield f"{label} with reward={closed['reward']}, expected 0 to {max_reward}"
         version_count = len(ledger.get_turn_events("version_accepted", closed["turn_id"]))
         # A closed network also voids an accepted turn whose audit or challenge gets no verdict.
-        if version_count != (outcome in _ACCEPTED_OUTCOMES) and not _is_voided_by_closure(
-            ledger, closed
-        ):
+        is_overdue = _is_voided_by_closure(ledger, closed) or _is_unauditable(ledger, closed)
+        if version_count != (outcome in _ACCEPTED_OUTCOMES) and not is_overdue:
             yield f"{label} with {version_count} accepted versions"
 
 
@@ -110,6 +110,24 @@ def check_funding(ledger: LedgerView, history: History) -> Iterator[str]:
 def _is_voided_by_closure(ledger: LedgerView, closed: Event) -> bool:
     return closed["outcome"] == "voided" and any(
         event.position < closed.position for event in ledger.get_events("network_closed")
+    )
+
+
+def _is_unauditable(ledger: LedgerView, closed: Event) -> bool:
+    """Return whether `closed` voids a reverted turn without an audit, an hour after its window."""
+    turn_id, codes = closed["turn_id"], [item["code"] for item in closed.fields.get("reasons", ())]
+    if closed["outcome"] != "voided" or codes != ["audit_failing"]:
+        return False
+    restored_versions = [
+        (event["version"], event["restored_version"])
+        for event in ledger.get_events("version_accepted")
+        if event.position < closed.position and event["restored_version"] is not None
+    ]
+    return not ledger.get_turn_events("turn_audited", turn_id) and any(
+        restored < accepted["version"] < version
+        and closed.time_ms >= accepted["window_end_ms"] + _FAILING_AUDIT_TIMEOUT_MS
+        for accepted in ledger.get_turn_events("version_accepted", turn_id)
+        for version, restored in restored_versions
     )
 
 
