@@ -29,5 +29,14 @@ Validators cause most of these connections: each job ends by cancelling a long p
 
 **Test.** `tests/replica/test_garbage_collection.py` checks the schedule, and the long chain measures the effect.
 
-**The remaining growth is open,** from 185 to 231 MB over 4,500 versions. Its cause is unknown, and no test can afford that many versions. The reading above was not confirmed:
+**The remaining growth is open,** from 185 to 231 MB over 4,500 versions. The reading above was not confirmed:
 in six turns on one replica, the validator cancelled one poll, and the replica accepted 19 connections in all.
+
+`tracemalloc` then counted two parts without a network. They explain about 13 of the 46 MB, and the rest is unknown.
+
+| Part | Retained | Bounded |
+|---|---|---|
+| The ledger's state, over 9,000 turns of new accounts with a snapshot every 16 | From 2 MB to 9 at version 3,584, then 4 at 4,608, 11 at 7,680 and 5 at 8,704. The tests' records are smaller than real ones. | Yes: each table's cache is cleared at 4,096 items. |
+| `BlobInventory` | 346 bytes for each blob, or 1.6 MB for 4,500 | Only by `mirror archive` |
+
+`tests/replica/test_memory_growth.py` shows the second part, and is expected to fail. Moving the inventory into the snapshot's database was not tried.

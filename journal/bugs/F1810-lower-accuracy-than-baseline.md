@@ -13,4 +13,5 @@
 
 **Tried.** Nothing. The next step is an offline chain of that workload with an equal number of turns under both designs, which separates the first row from the others.
 
-**Test.** None: the comparison needs the previous design and minutes on many cores. The last three candidates have expected failures in `tests/validation/test_honest_turns.py`.
+**Test.** None: the comparison needs the previous design and minutes on many cores. No count can replace it while the cause is unknown: a small chain
+that missed some accuracy would show one candidate, and not this gap. The last three candidates have expected failures in `tests/validation/test_honest_turns.py`, and the first in `tests/scheduling/test_network_faults.py`.

@@ -1,0 +1,42 @@
+"""A validator's work, counted in versions read and in examples evaluated."""
+
+import torch
+
+from tests.support.known_bugs import expect_failure
+from tests.validation.growing_chain import PRECONDITIONED_FIELDS, GrowingChain
+from tests.validation.offline_chain import ClusterTask
+from tests.validator.random_chain import RandomChain
+
+# 18 CPU s a version, at 14.6 ms a pass (journal/validator-scaling.md).
+MAX_PASSES_PER_VERSION = 1233
+
+
+class CountingTask(ClusterTask):
+    """A backward pass counts as two forward passes."""
+
+    pass_count = 0
+
+    def compute_losses(self, model, batch, generator):
+        self.pass_count += len(batch["labels"]) * (3 if torch.is_grad_enabled() else 1)
+        return super().compute_losses(model, batch, generator)
+
+
+@expect_failure("F1270: gates, audits, gradients and steering evaluate too many secret examples")
+def test_passes_per_version_fit_the_cpu_budget():
+    chain = GrowingChain(16, task_type=CountingTask, **PRECONDITIONED_FIELDS)
+    task, first_version, pass_count = chain.runner.task, chain.head_version, 0
+    for _ in range(16):
+        child = chain.train_honest_child()
+        task.pass_count = 0
+        chain.submit_child(child)
+        pass_count += task.pass_count
+    assert pass_count / (chain.head_version - first_version) <= MAX_PASSES_PER_VERSION
+
+
+@expect_failure("F1564: the history of deltas is rebuilt from version 0")
+async def test_validator_with_an_empty_disk_audits_before_it_has_read_every_version(tmp_path):
+    """An audit compares the directions of at most 512 versions."""
+    chain = RandomChain(tmp_path)
+    chain.append_versions(640)
+    await chain.score_delta(await chain.start_auditor(), chain.draw_delta())
+    assert len(set(chain.read_versions)) <= 576
