@@ -148,6 +148,7 @@ list the open ones. [Fault schedules](fault-schedules.md) describes what the sim
 - [Separate machines](separate-machines.md): real power losses and links.
 - [The rate on separate machines](rate-on-separate-machines.md): the serial path is the limit.
 - [The promise check](promise-check.md): an independent checker and its findings.
+- [Earlier reproductions](earlier-reproductions.md): the test that covers each one that no longer reaches its case.
 - [Earlier runs](earlier-runs.md): the long tests before the redesign.
 - [Real-data simulation](real-data-simulation.md): splitting any dataset, the contributor pool and reusable baselines.
 - [Real workloads](real-workloads.md): sizes, tuning grids and limits of the four scenarios.

@@ -59,3 +59,7 @@ It also noted that `--confirm-unpaid` removed the only record of a single replic
 writes `operator/restore-accepted` too, which stays (`test_confirmed_payout_does_not_hide_an_accepted_rollback`).
 
 A second reader accepted the changed tests as equally strict.
+
+**Removed tests.** Commit 51f68002 ("Delete retries that only protected a fee, and unused code") removed
+`test_replica_of_an_earlier_release_hides_no_restore`. Commit 8b71fc2a ("Pay withdrawals minus the payment system's paid rows (U1, U5, F480, F852)")
+removed `test_confirmed_payout_does_not_hide_an_accepted_rollback`.

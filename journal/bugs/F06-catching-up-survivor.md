@@ -52,3 +52,7 @@ reported no missing blob. The replica abandoned the segments of every open submi
 
 The tests are `test_refused_turn_is_voided_if_its_segment_is_abandoned`, whose case for rules version 2 is expected to fail, and
 `tests/ledger/test_voided_refusals.py`.
+
+**Removed tests.** Commit d3444513 ("Port the server tests to slots, and test competing members") removed
+`test_refused_turn_is_voided_if_its_segment_is_abandoned`. Commit dc317415 ("Test slots' rules, deferrals and the transition table in the ledger")
+removed `test_voided_refusals.py`.

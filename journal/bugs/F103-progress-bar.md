@@ -12,3 +12,5 @@ turn before it, so the bar does not move backward. The terminal's bar uses the s
 **Cost.** None.
 
 **Test.** `test_progress_follows_the_time_if_it_ends_the_turn` in `tests/contributor/test_core.py`. `tests/dashboard/test_progress_bar.py` reads a real contributor's bar in Chromium.
+
+**Removed tests.** Commit 8a2cf253 ("Test the contributor under slots") removed `test_progress_follows_the_time_if_it_ends_the_turn`.

@@ -28,3 +28,6 @@ On the later model it also publishes a version whose loss is far above the paren
 that released clients, replicas' rebuilds, archives and the exported mean do not know.
 
 **Test.** `tests/ledger/test_overturned_descendants.py::test_self_challenge_costs_at_least_the_pay_of_the_discarded_turns` is expected to fail.
+
+**Removed tests.** Commit 56d7cf99 ("Test the rules of steering and undoing") removed
+`test_self_challenge_costs_at_least_the_pay_of_the_discarded_turns`.

@@ -35,3 +35,6 @@ It ran the decoder, `check_submission` and `find_uphill_delta` offline, on one t
 A custom model whose time depends on its weights was not covered.
 
 **Tests.** The three tests of `scheduling/test_fee_attribution.py` that name F110 are expected to fail.
+
+**Removed tests.** Commit de4025df ("Test slots and admission, and model stallers under them") removed `test_overtime_costs_nothing_after_an_outage`.
+Commit 2f2e6659 ("Delete the tests of fees and fault attribution") removed `test_fee_attribution.py`.

@@ -11,7 +11,7 @@ Each test below failed before its fix.
 | F1113 | 3 K + 1 accounts of the greatest depth had priority connections, but members and calls can now be 7 K + 1. | The limit follows. | `replica/serving/test_connections.py` |
 | F1114 | `network payouts` required a signed head. After a restore that had lost the replacement of every replica, no running key could sign one. | It reads up to the index that a majority has confirmed. | `end_to_end/test_revocation.py` |
 
-**Found right.** The validator's history, which follows `previous_turn_id`, passed `validator/test_history.py` in its first run.
+**Found right.** The validator's history, which follows `previous_turn_id`, passed `tests/simulation/test_history.py` in its first run.
 So did the races of `replica/test_slots.py`.
 
 **A wrong suspicion.** `OfflineChain.train_child` seemed to model the old client, which delayed a short turn's steps until its last

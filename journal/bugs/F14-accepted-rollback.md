@@ -22,3 +22,6 @@ the machine that is most likely to reuse a number.
 needless `--confirm-unpaid`.
 
 **Test.** `tests/end_to_end/test_lost_entries.py::test_accepted_rollback_holds_payouts`, under both rules versions.
+
+**Removed tests.** Commit 8b71fc2a ("Pay withdrawals minus the payment system's paid rows (U1, U5, F480, F852)") removed
+`test_accepted_rollback_holds_payouts`.

@@ -44,3 +44,6 @@ rolling upgrade adds nothing. A tick with a random time was rejected: few values
 
 It costs one entry for each cold start under rules 2, and requests get `replica_recovering` until that commits. The state has one
 more field, so older state snapshots are rebuilt. The test is `test_rules_2_refuse_a_lost_request_after_an_identical_cold_start`.
+
+**Removed tests.** Commit d3444513 ("Port the server tests to slots, and test competing members") removed
+`test_rules_2_refuse_a_lost_request_after_an_identical_cold_start`.

@@ -12,3 +12,6 @@ shortest lease, so longer holds of the other devices would have let the member s
 **Cost.** Called devices keep the old poll rate until those turns end.
 
 **Test.** `scheduling/test_outages.py::test_open_turn_keeps_its_heartbeat_interval_when_the_lease_is_raised`, which fails without the fix.
+
+**Removed tests.** Commit 2f2e6659 ("Delete the tests of fees and fault attribution") removed
+`test_open_turn_keeps_its_heartbeat_interval_when_the_lease_is_raised`.

@@ -12,3 +12,5 @@ limit, and failed on a subdirectory.
 **Cost.** None.
 
 **Test.** `client/test_synchronizer_faults.py::test_eviction_spares_files_that_it_did_not_write`.
+
+**Removed tests.** Commit 81908ab9 ("Apply the design review's names") removed `test_eviction_spares_files_that_it_did_not_write`.

@@ -13,3 +13,6 @@ On their autoencoder the means were 0.0054 and 0.0052.
 On the tiny model, the first turn after a start took 2.5 s including that audit. Later audits cost the same as before.
 
 **Test.** `tests/validator/test_first_audit.py`, which fails without the fix.
+
+**Removed tests.** Commit 2a76209b ("Score audits against the secret gradient, and bound the pay of noise in the ledger") removed
+`test_first_audit.py`.

@@ -15,3 +15,8 @@ would let them buffer 128 MiB. The priority table has room for every turn and ca
 
 **Tests.** `test_exhausted_upload_chunks_spare_the_holder` in `tests/replica/serving/test_quota_routes.py`, and
 `test_holder_keeps_priority_beside_all_successors_and_calls` in `test_connections.py` beside it.
+
+**Removed tests.** Commit d3444513 ("Port the server tests to slots, and test competing members") removed
+`test_exhausted_upload_chunks_spare_the_holder`, `test_holder_keeps_priority_beside_all_successors_and_calls`.
+`replica/serving/test_quota_routes.py::test_exhausted_upload_chunks_leave_one_for_each_turn` and
+`::test_holder_keeps_priority_beside_any_number_of_calls` cover it now.

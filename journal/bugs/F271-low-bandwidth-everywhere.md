@@ -33,3 +33,7 @@ Other devices transfer nothing while a holder is late, so the leader has no comp
 That was not built: released clients would not answer, and one accomplice would then excuse every stall.
 
 **Tests.** `tests/replica/serving/test_bandwidth_probe.py`. `scheduling/test_fee_attribution.py::test_upload_that_every_replica_receives_slowly_costs_nothing` has the remaining history, and is expected to fail.
+
+**Removed tests.** Commit d3444513 ("Port the server tests to slots, and test competing members") removed
+`test_upload_probes_of_clients_do_not_limit_the_leaders`. Commit 2f2e6659 ("Delete the tests of fees and fault attribution") removed
+`test_bandwidth_probe.py`, `test_upload_that_every_replica_receives_slowly_costs_nothing`.

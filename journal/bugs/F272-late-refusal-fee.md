@@ -11,3 +11,7 @@ A staller would submit harmless noise at the deadline, and save 90% of its fee. 
 holder, so validators cannot tell them apart either. Stalling must cost more than the minimum fee. An allowance for accounts with earlier accepted turns would be an excuse that one contributor claims alone.
 
 **Test.** `ledger/test_excused_fees.py::test_unconfirmed_refusal_of_a_late_turn_pays_the_minimum_fee` is expected to fail.
+
+**Removed tests.** Commit dc317415 ("Test slots' rules, deferrals and the transition table in the ledger") removed
+`test_refused_turn_pays_for_lateness_beyond_half_of_the_slack`. Commit 2f2e6659 ("Delete the tests of fees and fault attribution") removed
+`test_unconfirmed_refusal_of_a_late_turn_pays_the_minimum_fee`.

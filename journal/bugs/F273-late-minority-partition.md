@@ -50,3 +50,8 @@ or the follower [could not estimate the ledger time](F645-signed-refund-of-old-s
 **Tests.** `tests/end_to_end/test_cut_off_follower.py` fails without the record, or with the first version, and shows that a dropout in the same partition still pays, despite a late poll. Its two tests of the client's refund fail without the header.
 `tests/ledger/test_refunds.py` covers the rule.
 `scheduling/test_fee_attribution.py::test_holder_who_joins_a_minority_after_a_lease_pays_nothing` has a follower that never returns and a client that submits no refund, and is expected to fail.
+
+**Removed tests.** Commit 2f2e6659 ("Delete the tests of fees and fault attribution") removed
+`test_dead_followers_excuse_neither_a_later_dropout_nor_a_stall`, `test_poll_arrivals.py`, `test_refunds.py`,
+`test_holder_who_joins_a_minority_after_a_lease_pays_nothing`. Commit d3444513 ("Port the server tests to slots, and test competing members") removed
+`test_fee_returns_after_a_restart_of_the_follower`.

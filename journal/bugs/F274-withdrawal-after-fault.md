@@ -10,3 +10,6 @@ The old rule charged whoever released the slot early.
 **Cost.** A rule change. Turns that were assigned under version 2 keep the fee.
 
 **Test.** `ledger/test_excused_fees.py::test_withdrawal_after_a_network_fault_is_free_from_rules_3_on`, which fails without the fix.
+
+**Removed tests.** Commit 2f2e6659 ("Delete the tests of fees and fault attribution") removed
+`test_withdrawal_after_a_network_fault_is_free_from_rules_3_on`.

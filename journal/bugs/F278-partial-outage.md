@@ -15,3 +15,6 @@ The outage must be free, and the group's stall must pay. The test below and the 
 Only a fault that the replicas can measure on each other is exempt from this argument ([F271](F271-low-bandwidth-everywhere.md), [F273](F273-late-minority-partition.md)).
 
 **Test.** `scheduling/test_fee_attribution.py::test_outage_that_spares_one_device_costs_nothing` is expected to fail.
+
+**Removed tests.** Commit 2f2e6659 ("Delete the tests of fees and fault attribution") removed
+`test_short_outages_add_up_unless_one_device_stays_connected`, `test_outage_that_spares_one_device_costs_nothing`.

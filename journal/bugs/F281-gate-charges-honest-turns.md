@@ -54,3 +54,8 @@ The stock client stops after three losses.
 Refusals near a limit are free, and counted like others. In an independent, model-run attempt (`free_refusals_start_waiver`), two accounts started the waiver for 20 credits with scaled-down gradient ascent.
 The 12 consecutive refusals must now be conclusive, so they cost 11 fees again. `test_consecutive_refusals_start_a_waiver_only_after_eleven_fees` fails without that.
 They still count toward 32 of 128, which takes 11 accounts unless their turns also pass. Otherwise a network whose honest refusals are mostly near a limit would pay for the others for ever.
+
+**Removed tests.** Commit dc317415 ("Test slots' rules, deferrals and the transition table in the ledger") removed
+`test_waiver_and_stall_outlast_retries_until_a_turn_passes`, `test_three_accounts_that_are_always_refused_stop_paying`,
+`test_waiver_has_the_same_price_for_any_number_of_accounts`, `test_cheaters_keep_paying`,
+`test_consecutive_refusals_start_a_waiver_only_after_eleven_fees`.

@@ -29,3 +29,6 @@ It would have fully stopped the test's tenfold attack in 1 of 18 windows, and ty
 
 **The loosened test is back.** Among 32 honest accounts, three that take the last 32 turns with five times the score cut an honest reward from 22 credits to 17.
 `test_accounts_with_the_latest_turns_do_not_raise_the_scale` is an expected failure. The deleted test with many accounts is back, and passes. No fix was tried.
+
+**Removed tests.** Commit ca8f1255 ("Measure a score's standard error at the gradient's anchor, and test the auditor and the pay scale") removed
+`test_refusals_of_one_account_do_not_get_reused_examples_paid`.

@@ -17,3 +17,6 @@ backdoor in the model, and does not help if the loss comes later.
 skipped deltas until it restarts.
 
 **Tests.** `tests/validator/test_lost_undone_versions.py`.
+
+**Removed tests.** Commit ca8f1255 ("Measure a score's standard error at the gradient's anchor, and test the auditor and the pay scale") removed
+`test_lost_undone_versions.py`.

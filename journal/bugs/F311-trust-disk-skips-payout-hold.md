@@ -17,3 +17,5 @@ consequences of a cold start apply (F21, F22). The flag is known only to its pro
 to its log and then restarts without the flag before any entry commits, the hold can still be missed.
 
 **Test.** `consensus/test_trust_override.py`, for an overridden candidate, voter, or both. All fail without the fix.
+
+**Removed tests.** Commit 6cbaf8de ("Remove --trust-disk, and refuse an undeclared empty majority") removed `test_trust_override.py`.

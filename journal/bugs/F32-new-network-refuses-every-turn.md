@@ -25,4 +25,4 @@ network, with the reason codes. The reproduction's 4 networks were refused, and 
 
 **Cost.** 8 to 16 more turns in `init`, usually about 5 full turns of time. Some specifications that initialized are refused.
 
-**Test.** `tests/operator/test_final_checks.py::test_version_0_whose_children_fail_the_gate_is_refused`.
+**Test.** `tests/operator/test_trial_turns.py::test_version_0_whose_children_fail_the_gate_is_refused`.

@@ -13,3 +13,6 @@
 **Cost.** Such a turn trains for less time, and sends a fraction of the bytes.
 
 **Test.** `contributor/test_readiness_faults.py::test_turn_after_failed_probes_assumes_the_slowest_uplink`, which fails without the fix.
+
+**Removed tests.** Commit c3b9c73a ("Load changed data once in a turn, and probe the uplink once") removed
+`test_turn_after_failed_probes_assumes_the_slowest_uplink`.

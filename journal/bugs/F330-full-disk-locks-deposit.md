@@ -13,3 +13,6 @@ Repeating the whole check of resources was rejected, because the device's own ca
 
 **Tests.** `contributor/test_readiness_faults.py::test_disk_that_fills_up_during_a_call_locks_no_deposit` and
 `client/test_slow_paths.py::test_turn_continues_if_the_checkpoint_cannot_be_stored`. Both fail without the fix.
+
+**Removed tests.** Commit c3b9c73a ("Load changed data once in a turn, and probe the uplink once") removed
+`test_disk_that_fills_up_during_a_call_locks_no_deposit`.

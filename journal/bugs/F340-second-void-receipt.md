@@ -12,3 +12,5 @@
 **Cost.** One more record is read for each receipt.
 
 **Test.** `tests/scheduling/test_void_receipts.py`.
+
+**Removed tests.** Commit 2f2e6659 ("Delete the tests of fees and fault attribution") removed `test_void_receipts.py`.

@@ -26,3 +26,6 @@ This was not measured on a home link.
 **Tests.** `client/test_slow_paths.py::test_download_leaves_each_replica_that_becomes_slow` and
 `test_read_of_a_called_device_leaves_a_slow_replica` fail without the fix. `client/test_download_rates.py` bounds the switches, and
 `scheduling/test_outages.py::test_lost_segment_excuses_only_the_turns_that_must_download_it` covers the related site.
+
+**Removed tests.** Commit 2f2e6659 ("Delete the tests of fees and fault attribution") removed
+`test_lost_segment_excuses_only_the_turns_that_must_download_it`.

@@ -29,3 +29,6 @@ holder and six accomplices pay in full while one other device is connected.
 An independent, model-run attempt to break it showed that a constant round-trip time of 250 ms at the only honest device counted as outages, so a stall was free. The expected time now includes the account's
 lowest latency. That is capped at 300 ms, because an account can feign latency: by that and by delaying acknowledgments it can hide outages of about a second, and a stall is still free if every honest device is over about 0.5 s away.
 `scheduling/test_outages.py::test_constant_latency_is_no_outage` fails without that.
+
+**Removed tests.** Commit 2f2e6659 ("Delete the tests of fees and fault attribution") removed
+`test_short_outages_add_up_unless_one_device_stays_connected`, `test_constant_latency_is_no_outage`.

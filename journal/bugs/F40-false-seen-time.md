@@ -21,3 +21,6 @@ predicted every step of the leader's clock to the millisecond would still count.
 An independent, model-run attempt to break it showed that stalls were free in small networks. The leader did not record replies to an account without a ticket, which every contributor is after its verdict.
 The honest acknowledgment of such a reply then suspended it. Every reply is now recorded, and only the acknowledgment is filtered.
 `scheduling/test_outages.py::test_device_that_was_idle_between_tickets_still_refutes_an_outage` fails without that.
+
+**Removed tests.** Commit 2f2e6659 ("Delete the tests of fees and fault attribution") removed `test_one_account_cannot_hide_an_outage`,
+`test_device_that_was_idle_between_tickets_still_refutes_an_outage`.

@@ -13,3 +13,6 @@
 **Related suspicions, not confirmed.** Copies of surviving deltas were padded with directions that change no prediction, on two chains of the tests' classifier. With a common shift of all logits, 20 of 32 passed the gate,
 and with rescaled hidden units 16 of 32. They earned at most the minimum, because the stack compares outputs. That is [F70](F70-paid-without-new-examples.md). Dead units are another such direction, and were not run.
 Buffers are covered by `inflated-variance` and `compensated-bias` in [reused-data.md](../reused-data.md).
+
+**Removed tests.** Commit 2a76209b ("Score audits against the secret gradient, and bound the pay of noise in the ledger") removed
+`test_version_that_equals_an_ancestor_is_scored_as_its_own_step`.

@@ -11,3 +11,7 @@
 **Cost and remainder.** That share was chosen on this case, where reuse starts at 0.22, so the margin is small. Before it, of 60 repeated turns of large collections on five real tasks, one exceeded the limit, and the bound would not have saved it. Such a refusal is free.
 
 **Tests.** In `tests/validator/test_following.py`, `test_new_examples_of_the_same_narrow_collection_are_paid` and `test_rules_2_pay_what_only_the_test_for_reuse_finds` fail without the fix.
+
+**Removed tests.** Commit ca8f1255 ("Measure a score's standard error at the gradient's anchor, and test the auditor and the pay scale") removed
+`test_following.py`, `test_new_examples_of_the_same_narrow_collection_are_paid`. Commit d3444513 ("Port the server tests to slots, and test competing
+members") removed `test_rules_2_pay_what_only_the_test_for_reuse_finds`.

@@ -23,3 +23,6 @@ The limit on copies follows the submissions, so a wrong calibration does not exp
 **Tests.** `tests/validator/test_following.py::test_free_refusals_do_not_waive_the_fee_of_a_replay` and `tests/validator/test_waived_cheats.py` fail without the fix. One case of the latter is expected to fail.
 
 **Under rules 4** no fee exists, so the waiver and those tests are deleted. Three accounts can still cause the report `gate_refusals`. It moves no credits, and its remedy names `network exclude`.
+
+**Removed tests.** Commit d3444513 ("Port the server tests to slots, and test competing members") removed
+`test_free_refusals_do_not_waive_the_fee_of_a_replay`, `test_waived_cheats.py`.

@@ -14,3 +14,6 @@ sender has exited, so a long poll must also acknowledge a reply from after that 
 **Cost.** The first assignment after a fault or an election waits for one more poll, which is held for at most 200 ms.
 
 **Test.** `scheduling/test_outages.py::test_device_that_stopped_during_an_outage_gets_no_turn`, which fails without the fix.
+
+**Removed tests.** Commit 2f2e6659 ("Delete the tests of fees and fault attribution") removed
+`test_device_that_stopped_during_an_outage_gets_no_turn`.

@@ -17,3 +17,6 @@ as in plain PyTorch, and the version is unchanged. Writes by torch are refused a
 A write through a raw pointer is still not seen.
 
 **Test.** `test_write_through_an_array_acts_as_in_pytorch_and_spares_the_weights` in `tests/tasks/test_plain_pytorch.py`.
+
+**Removed tests.** Commit 81908ab9 ("Apply the design review's names") removed
+`test_write_through_an_array_acts_as_in_pytorch_and_spares_the_weights`.

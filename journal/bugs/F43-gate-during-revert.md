@@ -12,3 +12,7 @@ Dropping gates whose parent is behind the follower was rejected, since the rever
 **Cost.** None beyond that of F65. The retrained turn is accepted, and [unpaid](F62-undone-deltas.md) if it repeats the undone delta.
 
 **Test.** `tests/validator/test_copy_flows.py::test_gate_during_a_revert_does_not_refuse_the_retraining`, which fails without the fix.
+
+**Removed tests.** Commit 49172f41 ("Show the position, the wait and the outlook for pay in status and check") removed
+`test_gate_during_a_revert_does_not_refuse_the_retraining`. Validators now derive the sources of copies from the ledger.
+`validator/test_undone_copies.py::test_deep_revert_keeps_undone_versions` lets the author train again.

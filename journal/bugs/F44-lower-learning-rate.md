@@ -13,4 +13,7 @@ a choice, checked only at a hundredth of the rate. Three runs of `lower_learning
 **Cost.** For six submissions after any change of the recipe, only the maximum applies, as in a new network. The scheduled decay of the rate does not move the maximum.
 
 **Tests.** `tests/validator/test_following.py::test_limit_does_not_use_the_cosines_of_another_recipe` and
-`tests/validation/test_copies.py::test_lower_learning_rate_raises_the_limit_but_not_above_a_copy`. Each fails without its half of the fix.
+`tests/validation/test_recent_copies.py::test_lower_learning_rate_raises_the_limit_but_not_above_a_copy`. Each fails without its half of the fix.
+
+**Removed tests.** Commit ca8f1255 ("Measure a score's standard error at the gradient's anchor, and test the auditor and the pay scale") removed
+`test_limit_does_not_use_the_cosines_of_another_recipe`.

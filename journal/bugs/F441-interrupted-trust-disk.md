@@ -13,3 +13,5 @@ This is the remainder of [F311](F311-trust-disk-skips-payout-hold.md), which ass
 **Cost.** The replicas must keep running with the option until they have a leader, or need it again.
 
 **Test.** `tests/end_to_end/test_interrupted_override.py`, which fails without the fix.
+
+**Removed tests.** Commit 6cbaf8de ("Remove --trust-disk, and refuse an undeclared empty majority") removed `test_interrupted_override.py`.

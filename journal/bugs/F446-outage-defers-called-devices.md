@@ -12,3 +12,6 @@
 An outage that no probe detects therefore still counts, for the reason of [F278](F278-partial-outage.md).
 
 **Test.** `tests/scheduling/test_outages.py::test_outages_do_not_count_as_failures_of_called_devices`, which fails without the fix.
+
+**Removed tests.** Commit 2f2e6659 ("Delete the tests of fees and fault attribution") removed
+`test_outages_do_not_count_as_failures_of_called_devices`.

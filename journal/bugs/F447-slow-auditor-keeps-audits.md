@@ -8,4 +8,4 @@
 
 **Cost.** The other validator must first fill its cache. If audits are that slow on every validator, they move once an hour.
 
-**Test.** `tests/scheduling/test_slow_validators.py::test_audits_leave_a_slow_validator_that_gets_no_gates`, which fails without the fix.
+**Test.** `tests/scheduling/test_slow_auditors.py::test_audits_leave_a_slow_validator_that_gets_no_gates`, which fails without the fix.

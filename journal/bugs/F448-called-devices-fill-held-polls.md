@@ -11,3 +11,5 @@
 **Cost.** Up to four more held polls for each pending turn.
 
 **Test.** `tests/replica/serving/test_quota_routes.py::test_exhausted_presence_polls_spare_a_turn`, which fails without the fix.
+
+**Removed tests.** Commit 81908ab9 ("Apply the design review's names") removed `test_exhausted_presence_polls_spare_a_turn`.

@@ -13,3 +13,5 @@
 **Cost.** One more scan in each measurement.
 
 **Tests.** `test_startup_includes_the_scan_of_the_data` and `test_check_fails_if_the_shortest_turn_exceeds_the_deadline` in `contributor/test_shortest_turn.py`.
+
+**Removed tests.** Commit 8a2cf253 ("Test the contributor under slots") removed `test_check_fails_if_the_shortest_turn_exceeds_the_deadline`.

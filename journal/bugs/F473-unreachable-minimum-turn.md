@@ -15,3 +15,5 @@ A step of `scenarios/real/text.toml` took 34 ms on one core, which reserves 1.6 
 [F663](F663-minimum-turn-becomes-unreachable.md) replaced the refusal of a default timeout with a longer one.
 
 **Test.** `tests/contributor/test_unreachable_minimum.py`.
+
+**Removed tests.** Commit 3956f8f8 ("Rewrite network init as phases that check first and resume") removed `test_unreachable_minimum.py`.

@@ -25,3 +25,6 @@ the earlier batches. The output of a concurrent export looked like a lost batch,
 **Since 0.4.0** there is no confirmation: every export [subtracts the paid rows](../payout-export.md#one-rule-without-state), and none replaces
 a file with other content. A repeated number keeps the `payment_id` of every account and reference. The tests above went with the old
 exporter, and `tests/end_to_end/test_payouts.py` replaces them.
+
+**Removed tests.** Commit 8b71fc2a ("Pay withdrawals minus the payment system's paid rows (U1, U5, F480, F852)") removed
+`test_output_of_a_lost_batch_refutes_a_false_confirmation`.

@@ -13,3 +13,7 @@
 **Cost.** An existing network with such a task takes no turn until it is recalibrated. The factor follows from the shrinking, and was not measured.
 
 **Tests.** `tests/contributor/test_shortest_turn.py::test_minimum_far_above_the_calibrated_steps_is_refused_before_a_turn` and `tests/contributor/test_unreachable_minimum.py`.
+
+**Removed tests.** Commit 75b827fd ("Read the minimum of examples in every turn, and keep edited text used") removed
+`test_minimum_far_above_the_calibrated_steps_is_refused_before_a_turn`. Commit 3956f8f8 ("Rewrite network init as phases that check first and resume")
+removed `test_unreachable_minimum.py`.

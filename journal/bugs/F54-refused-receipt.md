@@ -12,3 +12,7 @@
 **Cost.** None.
 
 **Test.** `tests/ledger/test_refused_receipt.py`.
+
+**Removed tests.** Commit dc317415 ("Test slots' rules, deferrals and the transition table in the ledger") removed `test_refused_receipt.py`. A
+refusal now closes the turn, and `ledger/test_receipts.py::test_receipt_of_a_deferred_turn_announces_the_whole_deposit_and_its_time` covers the case
+that stays open.

@@ -12,3 +12,6 @@
 **Cost.** None.
 
 **Test.** `tests/operator/test_running_changes.py::test_recalibration_keeps_empty_label_counts`.
+
+**Removed tests.** Commit 24dfd0a6 ("Test the new gate") removed `test_recalibration_keeps_empty_label_counts`.
+`operator/test_running_changes.py::test_measurement_keeps_empty_label_counts` covers it now.

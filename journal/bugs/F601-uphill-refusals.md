@@ -38,3 +38,6 @@ No honest turn forfeited. Honest pay is back at its level without the tests.
 **Tests.** `tests/validation/test_uphill_refusals.py`, whose three tests on chains fail without the fix. It replaces `test_harm_without_slope_is_refused`, which tested the old limits.
 The case of wrong labels in `test_poison_does_not_raise_the_loss_of_the_export` has 3.6% instead of at most 2%. It had passed because three honest refusals raised its reference from 0.205 to 0.217; the poisoned loss is 0.213 under both rules.
 `test_wrong_labels_raise_the_loss_of_the_export_only_slightly` replaces it with a lower absolute bound and three more seeds, and fails without the fix. The target of 2% remains an expected failure.
+
+**Removed tests.** Commit 24dfd0a6 ("Test the new gate") removed `test_uphill_refusals.py`. Commit 5fb96dec ("Test the combined limit on uphill
+deltas") removed `test_harm_without_slope_is_refused`.

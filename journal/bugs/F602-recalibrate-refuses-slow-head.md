@@ -15,3 +15,5 @@ On four chains of the classifier, recalibrated at version 48, noise then netted 
 **Cost.** The unit of the score shrinks with the benefit, so the next 32 honest turns of those chains earned 37 to 58 instead of 13 to 22. The command is less likely to notice unsuitable `training_data`. It still refuses a head at which no turn is measurable, and a network at version 0 keeps the stricter test.
 
 **Test.** `tests/validation/test_recalibration.py`.
+
+**Removed tests.** Commit 24dfd0a6 ("Test the new gate") removed `test_recalibration.py`.

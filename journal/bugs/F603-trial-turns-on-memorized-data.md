@@ -13,4 +13,4 @@ The reproduction then initialized, and its gate accepted 8 of 8 turns.
 
 **Cost.** Up to 16 more turns after a failure. With few secret examples those turns are shorter than a contributor's, and a warning says so: a version 0 that fails only on long turns can then pass.
 
-**Test.** `tests/validation/test_trial_turns.py`.
+**Test.** `tests/operator/test_trial_turns.py`.

@@ -13,3 +13,5 @@
 **Still open.** If both datasets are too small, no full turn can be tested. A running network [reports and waives](F281-gate-charges-honest-turns.md) such refusals after 11 fees.
 
 **Test.** `tests/validation/test_trial_turns.py::test_version_0_that_fails_only_full_turns_is_refused`. Its case with 1,024 secret examples is expected to fail.
+
+**Removed tests.** Commit 24dfd0a6 ("Test the new gate") removed `test_version_0_that_fails_only_full_turns_is_refused`.

@@ -46,4 +46,7 @@ says that it added too little. For 288 versions after a revert, each gate and au
 **Regression, fixed.** An independent, model-run attempt to break this fix found honest children of version 0 unpaid after a revert: four earned 100, 0, 0 and 0.
 Siblings share their parent's gradient, and version 0 has no ancestors whose span removes it. Such a child scores 0 only if less than 0.3 of it lies outside the undone deltas. That value
 was checked only on the reproduction `honest_turn_after_revert_is_unpaid`. So each revert to version 0 can get one noisy copy paid, for at most 100, against the 200 of a self-challenge.
-`tests/validator/test_following.py::test_sibling_of_an_undone_first_version_is_paid` fails without the change.
+`tests/validator/test_audits.py::test_sibling_of_an_undone_first_version_is_paid` fails without the change.
+
+**Removed tests.** Commit ca8f1255 ("Measure a score's standard error at the gradient's anchor, and test the auditor and the pay scale") removed
+`test_following.py`.

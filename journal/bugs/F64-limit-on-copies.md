@@ -32,3 +32,9 @@ Partial correlations did not separate them either. Sixteen refusals still raise 
 **Tests.** In `tests/validator/test_following.py`, `test_refusals_of_one_account_do_not_get_reused_examples_paid`, `test_four_accounts_with_most_turns_do_not_get_reused_examples_paid` and
 `test_account_with_most_turns_does_not_lower_the_limit` fail without the fix. `test_refusals_of_one_account_do_not_admit_reused_examples` and
 `test_reuse_below_the_limit_on_absolute_cosines_is_refused_without_a_fee` fail without the second.
+
+**Removed tests.** Commit ca8f1255 ("Measure a score's standard error at the gradient's anchor, and test the auditor and the pay scale") removed
+`test_following.py`, `test_refusals_of_one_account_do_not_get_reused_examples_paid`,
+`test_four_accounts_with_most_turns_do_not_get_reused_examples_paid`, `test_account_with_most_turns_does_not_lower_the_limit`,
+`test_refusals_of_one_account_do_not_admit_reused_examples`. Commit d3444513 ("Port the server tests to slots, and test competing members") removed
+`test_reuse_below_the_limit_on_absolute_cosines_is_refused_without_a_fee`.

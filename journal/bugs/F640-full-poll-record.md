@@ -13,3 +13,6 @@
 **Cost.** A flood during a partition also waives the fees of newcomers who really dropped out. It gains nothing for its own accounts, each of which could have polled instead.
 
 **Test.** `tests/end_to_end/test_cut_off_follower.py::test_fee_returns_after_unknown_keys_have_filled_the_record` fails without the fix. An earlier account's dropout still pays in it.
+
+**Removed tests.** Commit d3444513 ("Port the server tests to slots, and test competing members") removed
+`test_fee_returns_after_unknown_keys_have_filled_the_record`.

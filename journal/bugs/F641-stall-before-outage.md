@@ -12,3 +12,7 @@ A replica that still hears its leader applies entries while it is cut off, so it
 **Cost.** One field in a request of rules version 3. A turn whose end the replica had not applied yet, or that ends within a lease before a one-way partition, can still be refunded.
 
 **Tests.** `tests/end_to_end/test_cut_off_follower.py::test_turn_that_closed_just_before_the_partition_keeps_its_fee` fails without the fix. `tests/ledger/test_refunds.py` has the rule.
+
+**Removed tests.** Commit d3444513 ("Port the server tests to slots, and test competing members") removed
+`test_turn_that_closed_just_before_the_partition_keeps_its_fee`. Commit 2f2e6659 ("Delete the tests of fees and fault attribution") removed
+`test_refunds.py`.

@@ -14,3 +14,5 @@ An overflow has the arrival of its first poll, with the same bounds as any recor
 The follower's own record still returns that fee when it rejoins.
 
 **Test.** Both cases of `tests/end_to_end/test_cut_off_follower.py::test_late_polls_refund_no_earlier_stall` fail without the fix.
+
+**Removed tests.** Commit d3444513 ("Port the server tests to slots, and test competing members") removed `test_late_polls_refund_no_earlier_stall`.

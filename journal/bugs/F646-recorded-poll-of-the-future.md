@@ -17,3 +17,5 @@ The same estimate limits a token's time, which can be ahead after a restore.
 **Cost.** A wrong or missing estimate can deny an honest refund after a restart, which used to lose the whole record.
 
 **Tests.** `tests/replica/test_poll_arrivals.py` and `test_poll_record.py` beside it have a case for each part, which fails without it.
+
+**Removed tests.** Commit 2f2e6659 ("Delete the tests of fees and fault attribution") removed `test_poll_arrivals.py`, `test_poll_record.py`.

@@ -18,4 +18,4 @@ At 200M parameters it is about 16 GB of segments, which was not timed. A refusal
 the further value `has_recent_source`, which needs no rules version.
 
 **Tests.** `tests/validator/test_copy_flows.py::test_first_gate_after_a_start_waits_for_the_earlier_versions` fails without the fix.
-`tests/validator/test_following.py::test_refusals_raise_the_limit_of_a_validator_that_starts_after_them` covers the limit.
+`tests/validator/test_gate_memory.py::test_refusals_raise_the_limit_of_a_validator_that_starts_after_them` covers the limit.

@@ -12,3 +12,6 @@
 
 **Test.** `tests/validator/test_following.py::test_deep_revert_keeps_surviving_and_undone_versions`. It uses the follower's new interface, so it cannot run on the old code.
 The reproduction `deep_revert_empties_copy_detector` passed three times.
+
+**Removed tests.** Commit ca8f1255 ("Measure a score's standard error at the gradient's anchor, and test the auditor and the pay scale") removed
+`test_deep_revert_keeps_surviving_and_undone_versions`. `validator/test_audits.py::test_old_deltas_are_not_paid_after_a_deep_revert` covers it now.

@@ -20,3 +20,5 @@ Turns of three minutes allow 90 s, so the defaults did not exclude a laptop. Wit
 A network from an earlier release has no timing until `recalibrate`, so `network set` cannot check it. Its contributors then wait at no cost, and say why.
 
 **Tests.** `tests/contributor/test_minimum_turn_timeout.py`, `test_device_that_cannot_meet_the_deadline_waits_until_it_can` and `test_practice_turn_runs_the_required_steps`.
+
+**Removed tests.** Commit 8a2cf253 ("Test the contributor under slots") removed `test_device_that_cannot_meet_the_deadline_waits_until_it_can`.

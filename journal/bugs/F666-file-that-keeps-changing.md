@@ -30,3 +30,6 @@ Training on the old content instead would include what the user has just removed
 it got no turn in 60 s, and never would. That trades a rare fee for the exclusion of every large collection, so it was not kept. `test_single_change_before_a_turn_costs_no_fee` is expected to fail.
 
 **Superseded.** Without fees, this code and its tests were [deleted](../contributor-under-slots.md).
+
+**Removed tests.** Commit c3b9c73a ("Load changed data once in a turn, and probe the uplink once") removed `test_recurring_changes.py`,
+`test_single_change_before_a_turn_costs_no_fee`.

@@ -11,3 +11,6 @@
 **Cost.** With a small collection on a slow machine, rebases shrink those steps, so the turn adds less. That was not measured.
 
 **Test.** `test_successor_postpones_only_required_steps_that_fit_the_shortest_slack` in `tests/contributor/test_shortest_turn.py`.
+
+**Removed tests.** Commit 8a2cf253 ("Test the contributor under slots") removed
+`test_successor_postpones_only_required_steps_that_fit_the_shortest_slack`.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `tests/operator/test_interrupted_recalibration.py`.
+
+**Removed tests.** Commit 24dfd0a6 ("Test the new gate") removed `test_interrupted_recalibration.py`.

@@ -79,3 +79,5 @@ scripted layer, a scripted model and `vmap`.
 **Cost.** Validators gain nothing from `torch.compile`. A scripted model that returns its own losses is judged by the losses alone.
 
 **Test.** `tests/validation/test_outputs.py`.
+
+**Removed tests.** Commit 24dfd0a6 ("Test the new gate") removed `test_outputs.py`.

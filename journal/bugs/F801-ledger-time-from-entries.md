@@ -21,3 +21,5 @@ One assertion of `test_poll_record.py` changed accordingly. The refund that a cl
 
 **A second independent attempt** restarted the follower during the partition, before the polls. It then has no upper bound, and polls with a future time refunded three later stalls (`restarted_follower_refunds_later_stalls`).
 That belongs to F110 too, and was not fixed: the only other bound is too low after an outage, and would charge an honest holder.
+
+**Removed tests.** Commit 2f2e6659 ("Delete the tests of fees and fault attribution") removed `test_poll_record.py`, `test_poll_arrivals.py`.

@@ -11,3 +11,6 @@
 **Cost.** None measured. An entry in the last 0.25 s before the crash still permits that refund, which belongs to the open F110.
 
 **Test.** `test_poll_excludes_the_turns_that_ended_while_the_follower_was_connected` in `tests/replica/test_poll_arrivals.py`. Its first case fails without the fix.
+
+**Removed tests.** Commit 2f2e6659 ("Delete the tests of fees and fault attribution") removed
+`test_poll_excludes_the_turns_that_ended_while_the_follower_was_connected`, `test_poll_arrivals.py`.

@@ -28,3 +28,7 @@ By reasoning, a follower whose monotonic clock runs 100 ppm faster than the lead
 **Tests.** `test_signed_refund_is_valid_after_a_long_partition` in `tests/replica/test_poll_arrivals.py`, and the case with an outage of `test_client_claims_the_fee_if_the_follower_never_returns`, fail without the fix.
 The first had supplied only the priority token, which no fix could satisfy beside F645. It now supplies both tokens of a real reply, with the same times. Its case of a restarted majority is expected to fail.
 `test_late_poll_refunds_no_stall_of_a_long_partition` covers the staller.
+
+**Removed tests.** Commit 2f2e6659 ("Delete the tests of fees and fault attribution") removed `test_signed_refund_is_valid_after_a_long_partition`,
+`test_poll_arrivals.py`, `test_late_poll_refunds_no_stall_of_a_long_partition`. Commit d3444513 ("Port the server tests to slots, and test competing
+members") removed `test_client_claims_the_fee_if_the_follower_never_returns`.

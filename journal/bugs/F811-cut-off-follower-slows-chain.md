@@ -22,3 +22,6 @@ Unlike `replica_recovering`, that did not make the client avoid it.
 
 **Tests.** `tests/client/test_lagging_replica_selection.py` and `tests/end_to_end/test_cut_off_follower.py::test_follower_without_a_leader_does_not_wait_for_the_clients_index` fail without their part of the fix.
 `test_client_claims_the_fee_if_the_follower_never_returns` had depended on the bug: only a read that the follower delayed by 0.8 s gave its scripted holder the time to poll that follower. It now waits for that poll, and has the same assertions.
+
+**Removed tests.** Commit d3444513 ("Port the server tests to slots, and test competing members") removed
+`test_client_claims_the_fee_if_the_follower_never_returns`.

@@ -14,3 +14,5 @@ The leader was killed just after it had told her of the turn's end, and restarte
 **Still open,** as part of F273. The refund is only in memory. By reading, a cold start before its submission also invalidates it, like every request that was signed earlier.
 
 **Tests.** `tests/contributor/test_refunds.py`. Two of its three cases fail without the fix, and two if `contribute` submits no refund, which had no test.
+
+**Removed tests.** Commit c3b9c73a ("Load changed data once in a turn, and probe the uplink once") removed `test_refunds.py`.

@@ -23,3 +23,5 @@ On real processes, all four variants (fork, spawn, fork server, subprocess) paid
 **Cost.** It wraps `ProcessPoolExecutor.__init__`. A failed step of such a holder is reported up to 0.5 s later, in case a signal follows.
 
 **Tests.** The tests of executors in the same file, and `test_holder_submits_if_the_stop_signal_fails_its_step` in `tests/contributor/test_stopping.py`.
+
+**Removed tests.** Commit 8a2cf253 ("Test the contributor under slots") removed `test_holder_submits_if_the_stop_signal_fails_its_step`.

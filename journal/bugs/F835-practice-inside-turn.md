@@ -14,3 +14,5 @@ If a turn arrives instead, it repeats neither the practice turn nor the uplink p
 **Tests.** `tests/contributor/test_practice_during_assignment.py`.
 
 **Superseded.** Without fees, this code and its tests were [deleted](../contributor-under-slots.md).
+
+**Removed tests.** Commit c3b9c73a ("Load changed data once in a turn, and probe the uplink once") removed `test_practice_during_assignment.py`.

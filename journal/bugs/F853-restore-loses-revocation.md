@@ -48,3 +48,5 @@ moment, a replica refuses certificates below the epoch, and signed requests of m
 The reissue overwrites proxy URLs in `replicas` and in the invite with each replica's own address.
 
 **Cost.** One more step, and a copy of four files to each machine.
+
+**Removed tests.** Commit 2e709a88 ("Confirm backups, reissue keys for a restore, delete abandoned secrets") removed `test_restore_limits.py`.

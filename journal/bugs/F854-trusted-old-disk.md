@@ -26,3 +26,5 @@ without nonce vectors, whose voters were empty. They now have old disks, and it 
 **What remains.** An empty replica beside a disk that secretly returned to a snapshot is a lost majority, with exactly the bytes of a lost minority. Its election is recorded as a cold start, like a restore.
 
 **Tests.** `tests/end_to_end/test_lost_machines.py` and `tests/consensus/test_availability.py`.
+
+**Removed tests.** Commit 6cbaf8de ("Remove --trust-disk, and refuse an undeclared empty majority") removed `test_trusted_old_disk.py`.

@@ -23,3 +23,6 @@ no copy of a delta before the gap, and tests evidence on fewer ancestors, also i
 
 **Tests.** `tests/validator/test_lost_ancestors.py`. A case of `test_lost_undone_versions.py` required the endless wait for an archived ancestor,
 and now requires it for an unarchived one.
+
+**Removed tests.** Commit ca8f1255 ("Measure a score's standard error at the gradient's anchor, and test the auditor and the pay scale") removed
+`test_lost_undone_versions.py`.

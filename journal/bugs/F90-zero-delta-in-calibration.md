@@ -14,3 +14,6 @@
 **Cost.** None.
 
 **Test.** `tests/operator/test_final_checks.py::test_warm_up_turn_without_a_delta_is_refused`.
+
+**Removed tests.** Commit 3956f8f8 ("Rewrite network init as phases that check first and resume") removed
+`test_warm_up_turn_without_a_delta_is_refused`.

@@ -21,3 +21,5 @@ scales pay. An interrupted revert leaves the wider limits on the old head. If th
 still reverts. An overturn keeps the limits ([F911](F911-overturn-keeps-calibration.md)).
 
 **Test.** `tests/operator/test_revert_limits.py`.
+
+**Removed tests.** Commit e369c19e ("Let a recipe change carry a steering record, and widen no limits for a revert") removed `test_revert_limits.py`.

@@ -11,3 +11,6 @@ turn must still be open, so this matters on a young chain or with a long window.
 The operator can run `network recalibrate`.
 
 **Test.** `test_overturn_widens_the_limits` in `tests/operator/test_revert_limits.py`, a strict expected failure.
+
+**Removed tests.** Commit e369c19e ("Let a recipe change carry a steering record, and widen no limits for a revert") removed
+`test_overturn_widens_the_limits`, `test_revert_limits.py`.

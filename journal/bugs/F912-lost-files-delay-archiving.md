@@ -17,3 +17,5 @@ By reading, a paused replica costs a timeout for each probe, so now two for each
 An independent, model-run test measured 10 lost files: 3 s instead of 21 s, but 84 s instead of 42 s beside a paused replica.
 
 **Superseded.** Since [F855](F855-archive-has-the-only-copy.md), the command copies from a second store. This code and its tests were removed.
+
+**Removed tests.** Commit b200fee3 ("Archive to two independent stores") removed `test_lost_segments_have_no_individual_retry_delay`.

@@ -25,3 +25,6 @@ Now only `storage_unavailable` from every replica is a definite answer. That cas
 `test_replica_outage_loses_no_file` and `test_checkpoint_of_a_revert_is_requested_again`.
 
 **Superseded.** Since [F855](F855-archive-has-the-only-copy.md), the command copies from a second store. This code and its tests were removed.
+
+**Removed tests.** Commit b200fee3 ("Archive to two independent stores") removed `test_briefly_unavailable_segment_is_not_lost`,
+`test_slow_archive_with_an_outage_loses_no_file`, `test_replica_outage_loses_no_file`, `test_checkpoint_of_a_revert_is_requested_again`.

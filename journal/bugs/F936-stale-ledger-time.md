@@ -15,3 +15,5 @@
 **Tests.** `tests/contributor/test_stale_time.py`. 2,000 seeds of the deterministic simulator passed.
 
 **Superseded.** Without fees, this code and its tests were [deleted](../contributor-under-slots.md).
+
+**Removed tests.** Commit c3b9c73a ("Load changed data once in a turn, and probe the uplink once") removed `test_stale_time.py`.

@@ -11,3 +11,5 @@
 **Cost.** One read before each repetition, and up to two more probes in a call on a link that drops them.
 
 **Test.** `test_probe_is_repeated_after_an_outage` in `tests/contributor/test_readiness_faults.py`.
+
+**Removed tests.** Commit c3b9c73a ("Load changed data once in a turn, and probe the uplink once") removed `test_probe_is_repeated_after_an_outage`.

@@ -15,3 +15,6 @@
 **Test.** `test_replica_that_pauses_during_the_probe_lowers_no_rate` in `tests/contributor/test_readiness_faults.py`. Its case without an earlier rate is expected to fail.
 
 **Superseded.** Without fees, this code and its tests were [deleted](../contributor-under-slots.md).
+
+**Removed tests.** Commit c3b9c73a ("Load changed data once in a turn, and probe the uplink once") removed
+`test_replica_that_pauses_during_the_probe_lowers_no_rate`.

@@ -14,3 +14,5 @@
 **Test.** `end_to_end/test_archive_outages.py::test_corrupt_file_does_not_exclude_a_mirror`.
 
 **Superseded.** Since [F855](F855-archive-has-the-only-copy.md), the command copies from a second store. This code and its tests were removed.
+
+**Removed tests.** Commit b200fee3 ("Archive to two independent stores") removed `test_corrupt_file_does_not_exclude_a_mirror`.

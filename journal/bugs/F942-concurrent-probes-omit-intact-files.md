@@ -32,3 +32,7 @@ So can a shorter blockage, if the server queues the next requests until their ti
 and `test_archive_that_only_replicas_reach_loses_no_available_file`.
 
 **Superseded.** Since [F855](F855-archive-has-the-only-copy.md), the command copies from a second store. This code and its tests were removed.
+
+**Removed tests.** Commit b200fee3 ("Archive to two independent stores") removed `test_lost_file_retries.py`,
+`test_connection_limit_loses_no_available_file`, `test_abandoned_request_loses_no_available_file`,
+`test_archive_that_only_replicas_reach_loses_no_available_file`.

@@ -13,3 +13,5 @@
 **Test.** `tests/operator/test_archive_reader.py`.
 
 **Superseded.** Since [F855](F855-archive-has-the-only-copy.md), the command copies from a second store. This code and its tests were removed.
+
+**Removed tests.** Commit b200fee3 ("Archive to two independent stores") removed `test_archive_reader.py`.

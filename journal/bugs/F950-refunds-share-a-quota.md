@@ -17,3 +17,6 @@ A forwarded refund counts for the refunded account, if a replica has signed it. 
 
 **A related suspicion was refuted.** A reproduction that delays every fsync of a single replica by 16 s ended with a timeout in 1 of 16 runs under load. Its last request had met a second delayed fsync, that of the write counter.
 A single replica keeps that counter on its disk, and must write it before it answers, so it answers nothing during that fsync. With 3 s more of requests, 3 of 3 runs timed out, and none did if only the log's fsync was delayed.
+
+**Removed tests.** Commit d3444513 ("Port the server tests to slots, and test competing members") removed
+`test_refunds_use_a_quota_of_the_refunded_account`.

@@ -13,3 +13,6 @@
 **Test.** `test_turn_decodes_as_many_renamed_photos_as_it_needs` in `tests/contributor/test_unfinished_files.py`.
 
 **Superseded.** Without fees, this code and its tests were [deleted](../contributor-under-slots.md).
+
+**Removed tests.** Commit c3b9c73a ("Load changed data once in a turn, and probe the uplink once") removed
+`test_turn_decodes_as_many_renamed_photos_as_it_needs`.

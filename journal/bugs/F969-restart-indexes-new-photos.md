@@ -19,3 +19,6 @@ With a deadline of 30 s, the turn was accepted. That setting was not measured wi
 `test_restart_in_a_turn_spends_no_time_on_unneeded_photos` in the same file shows the decoding, and is expected to fail.
 
 **Superseded.** Without fees, this code and its tests were [deleted](../contributor-under-slots.md).
+
+**Removed tests.** Commit c3b9c73a ("Load changed data once in a turn, and probe the uplink once") removed
+`test_restart_in_a_turn_decodes_as_many_photos_as_it_needs`, `test_restart_in_a_turn_spends_no_time_on_unneeded_photos`.

@@ -12,3 +12,6 @@ while `network status` said that the chain was advancing.
 **Cost.** A device that is killed under a slow leader can get a turn within two heartbeat intervals, as under any other.
 
 **Test.** `test_slow_leader_accepts_polls_with_a_long_round_trip_for_assignments` in `tests/replica/test_handover.py`.
+
+**Removed tests.** Commit d3444513 ("Port the server tests to slots, and test competing members") removed
+`test_slow_leader_accepts_polls_with_a_long_round_trip_for_assignments`.

@@ -13,3 +13,6 @@
 **Test.** `test_slow_device_practices_only_without_a_turn` in `tests/contributor/test_practice_during_assignment.py`.
 
 **Superseded.** Without fees, this code and its tests were [deleted](../contributor-under-slots.md).
+
+**Removed tests.** Commit c3b9c73a ("Load changed data once in a turn, and probe the uplink once") removed
+`test_slow_device_practices_only_without_a_turn`, `test_practice_during_assignment.py`.

@@ -11,3 +11,6 @@
 **Cost.** A file that is incomplete at the assignment and needs a reload ends the run for that fee, as before F962.
 
 **Test.** `test_changes_do_not_extend_the_retries_in_a_turn` in `tests/contributor/test_unfinished_files.py`.
+
+**Removed tests.** Commit c3b9c73a ("Load changed data once in a turn, and probe the uplink once") removed
+`test_changes_do_not_extend_the_retries_in_a_turn`.

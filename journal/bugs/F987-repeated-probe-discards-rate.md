@@ -14,3 +14,6 @@ In one rerun, none of 21 turns was small. The original case does not show in eve
 **Test.** `test_failed_repetitions_keep_only_the_rate_of_this_call` in `tests/contributor/test_readiness_faults.py`.
 
 **Superseded.** Without fees, this code and its tests were [deleted](../contributor-under-slots.md).
+
+**Removed tests.** Commit c3b9c73a ("Load changed data once in a turn, and probe the uplink once") removed
+`test_failed_repetitions_keep_only_the_rate_of_this_call`.

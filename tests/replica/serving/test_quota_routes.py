@@ -134,6 +134,16 @@ async def test_exhausted_presence_polls_do_not_limit_a_turn(network):
         revision = json.loads(reply.body)["revision"]
 
 
+async def test_exhausted_upload_chunks_leave_one_for_each_turn(network):
+    holder = await network.add_contributor()
+    turn = await holder.start_turn()
+    limit = network.quotas.upload_chunks = ConcurrencyLimit("upload chunks", per_key=8, total=0)
+    request = format_upload(network, holder.key, turn.turn_id, BlobReference("a" * 64, 2), b"a")
+    assert (await network.endpoints[0].exchange(request)).outcome == "ok"
+    with limit.acquire(f"Account {holder.account_id}", has_priority=True):
+        assert (await network.endpoints[0].exchange(request)).outcome == "overloaded"
+
+
 async def test_registrations_and_tickets_are_limited_but_other_requests_are_not(network):
     (endpoint,), key = network.endpoints, (await network.add_contributor()).key
     network.quotas.join_requests = ConcurrencyLimit("join requests", per_key=1, total=0)
