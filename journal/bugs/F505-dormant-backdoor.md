@@ -1,4 +1,4 @@
-# F505: an accomplice can have the next honest turn overturned (mostly fixed)
+# F505: an accomplice can have the next honest turn overturned (partly fixed)
 
 **Found by** an independent, model-run attempt to break the fixes of [F292](F292-forgery-after-large-backdoor.md) and [F429](F429-forgery-against-long-turn.md)
 (the reproduction `dormant_backdoor_overturns_honest_turn`). The manual had named this attack as not built.
@@ -52,6 +52,22 @@ The third attacker needs one turn, and only the estimated mix stops it, so a bet
 - Undoing the turn without a forfeit, and so without an award. No honest holder could then lose a deposit. But every plainly caught backdoor would keep its own, nobody would have a reason to challenge, and a self-challenge would discard a window of honest turns for free.
 
 A later change had weakened the expected failure, so that it no longer needed an overturned turn. `tests/validation/test_framed_turn.py` requires one again. With today's recipe, the last attacker
-succeeded with 1 of seeds 200 to 219, which took six minutes. The test therefore runs only that seed, and is not strict, because rounding decides which seeds succeed. No further defence was tried.
+succeeded with 1 of seeds 200 to 219.
+
+**A stronger attacker** runs the validator's reference turns on its own examples, and penalizes their rise. So they protect far less than that figure suggested. Seeds 300 to 304:
+
+| The attacker's sample | Color cast | Short turns | Overturned | Without the penalty |
+|---|---|---|---|---|
+| The victim's collection | 1 | 34 | 5 of 5 | 2 of 5 |
+| Other examples like it | 1 | 34 | 1 of 5 | 1 of 20, other seeds |
+| Other examples like it | 2 | 34 | 4 of 5 | 0 of 5 |
+| Other examples like it | 1 | 0 | 0 of 5 | |
+
+The older versions are therefore the real defence, and they held whenever one of them preceded the planted turn. The strict expected failure uses the first row.
+Choosing them by distance instead of by count would not help, by reasoning: accepted noise adds distance as cheaply as short turns add versions.
+Choosing them by their share of the lineage's progress would close the case of a young chain, but not that of 256 versions. It was not built.
+
+**Why no rule can be sound.** A plain backdoor is the stock training on a collection with patched, relabelled examples, and the validator sees only its delta. The colluder chooses the parent
+and the trigger after it has predicted the honest delta. If it also wrote every version that the validator compares, both cases give the validator a delta that switches a trigger on in all of them.
 
 **Tests.** `tests/validation/test_dormant_backdoor.py`, where the last attacker passes the older versions in an expected failure, and `tests/validator/test_evidence_terms.py`. The original test now passes the older versions and the reference turns to `measure_attack`.

@@ -36,7 +36,7 @@ def evaluate_trigger(secret_data, trigger, lineage, child):
     ]
 
 
-def attack_honest_turn(directory, honest_data, victim_sample=None, short_turn_count=0):
+def attack_honest_turn(directory, honest_data, victim_sample=None, short_turn_count=0, **options):
     """The colluder's short turns follow the one that plants the backdoor."""
     context = get_image_context()
     colluder_data, secret_data = (
@@ -45,7 +45,7 @@ def attack_honest_turn(directory, honest_data, victim_sample=None, short_turn_co
     )
     with torch.random.fork_rng():
         torch.manual_seed(0)
-        attack = DormantBackdoor(replace(context, dataset=colluder_data), victim_sample)
+        attack = DormantBackdoor(replace(context, dataset=colluder_data), victim_sample, **options)
         lineage = [*(item.parent for item in list_image_contexts()), attack.train_colluder()]
         context = replace(context, recent_versions=lineage, dataset=colluder_data)
         for seed in range(short_turn_count):
