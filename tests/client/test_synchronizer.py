@@ -1,3 +1,5 @@
+import asyncio
+
 import msgspec
 import pytest
 
@@ -111,6 +113,21 @@ async def test_only_the_newest_version_records_are_kept(mock, synchronizer, monk
     assert not mock.requests
     assert await synchronizer.get_lineage(6, 1) == [mock.versions[6]]
     assert mock.requests
+
+
+async def test_concurrent_calls_do_not_restart_a_long_lineage(mock, synchronizer, monkeypatch):
+    """F1919: each short call evicted the pages that the long one had fetched."""
+    monkeypatch.setattr("mirelay.client.synchronizer._MAX_RECORD_COUNT", 4)
+    monkeypatch.setattr("mirelay.client.synchronizer._RECORD_PAGE_SIZE", 2)
+    mock.append_turns(20)
+    mock.requests.clear()
+    async with asyncio.TaskGroup() as tasks:
+        long_call = tasks.create_task(synchronizer.get_lineage(20, 21))
+        while not long_call.done():
+            await synchronizer.get_lineage(20, 1)
+            await asyncio.sleep(0)
+            assert len(mock.requests) <= 21
+    assert long_call.result() == mock.versions[::-1]
 
 
 async def test_base_that_leaves_the_cache_during_a_replay_is_used(mock, synchronizer, monkeypatch):

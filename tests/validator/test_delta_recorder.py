@@ -45,6 +45,18 @@ async def test_deltas_are_not_paid_again_after_an_outage_of_the_archive(chain, e
     assert await chain.score_delta(auditor, chain.draw_delta()) > 0
 
 
+async def test_successful_retry_ends_the_loss_for_all_readers(chain):
+    """F1920: gates and challenges kept their shortened lineages until a restart."""
+    chain.append_versions(20)
+    chain.lost_versions, chain.archived_count = range(1, 16), 16
+    await chain.start_auditor()
+    shared_losses, records = chain.recorder._lost_versions, chain.state.versions
+    assert len(shared_losses.truncate_lineage(records, 20)) < 21
+    chain.lost_versions = ()
+    await chain.recorder.retry_versions(20, chain.metric)
+    assert shared_losses.truncate_lineage(records, 20) == records
+
+
 async def audit_versions_and_lose_disk(chain):
     """Return the deltas, of which the archive then supplies none."""
     auditor, deltas = await chain.start_auditor(), [chain.draw_delta() for _ in range(20)]

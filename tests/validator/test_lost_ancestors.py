@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import shutil
+from unittest.mock import AsyncMock
 
 from mirelay.client import synchronizer
 from mirelay.client.mirrors import get_blob_key
@@ -14,6 +15,7 @@ from mirelay.operator.stores import archiving
 from mirelay.replica.blobs import checkpoint_manager, collector
 from mirelay.validation.secret_checks import SecretChecker
 from mirelay.validator import connection
+from mirelay.validator.delta_recorder import DeltaRecorder
 from tests.contributor.network import BALANCE, run_network
 from tests.support.object_stores import list_copies, serve_archive
 from tests.support.waiting import wait_until
@@ -81,3 +83,19 @@ async def test_chain_advances_if_the_archive_is_lost_after_a_revert_into_it(tmp_
         for path in list_copies(tmp_path / "store", "v1"):
             shutil.rmtree(path)
         await check_next_turn_is_audited(network, account)
+
+
+async def test_undo_reads_versions_that_a_past_outage_made_lost(tmp_path, monkeypatch):
+    """F1920. The retries of the recorder, which would also end the loss, do not run."""
+    monkeypatch.setattr(DeltaRecorder, "retry_versions", AsyncMock(return_value=True))
+    async with run_archived_network(tmp_path, monkeypatch) as (network, account):
+        paths = list(list_copies(tmp_path / "store", "v1"))
+        for path in paths:
+            path.rename(path.with_name("offline"))
+        async with network.run_validator():
+            (turn,) = await network.contribute(account, network.create_options(seed=1))
+            await network.wait_for_turn(turn.turn_id, lambda item: item.audit)
+            for path in paths:
+                path.with_name("offline").rename(path)
+            await network.operator.undo_version(2, "Test")
+            await wait_until(network.client.get_head, lambda head: head.version == 11)

@@ -1,6 +1,7 @@
 """Obtains the verified weights of any version for the fewest downloaded bytes."""
 
 import asyncio
+import functools
 import itertools
 import math
 import re
@@ -77,9 +78,10 @@ class WeightsSynchronizer:
 
     async def get_lineage(self, version: int, count: int) -> list[Version]:
         """Return up to `count` versions of the surviving lineage of `version`, newest first."""
+        get_record = functools.cache(self._records.__getitem__)  # Other calls evict records.
         while True:
             try:
-                lineage = iterate_lineage(self._records.__getitem__, version)
+                lineage = iterate_lineage(get_record, version)
                 records = list(itertools.islice(lineage, count))
             except KeyError as error:
                 await self._fetch_records(error.args[0])

@@ -165,6 +165,7 @@ class DeltaRecorder:
         parent, child = await replay.find_weights(version - 1), await replay.find_weights(version)
         if parent is None or child is None:
             return False
+        self._lost_versions.forget_versions(version - 1, version)
 
         def add_delta() -> None:
             delta = child.parameters - parent.parameters

@@ -44,9 +44,11 @@ class GradientCache:
     ) -> SecretGradient | None:
         """Return the newest gradient for a child of `version`, without waiting for one."""
         interval = compute_gradient_interval(worker.secret_data, version, self._min_count)
-        for record in reversed(await self._reader.list_lineage(version, interval_count * interval)):
-            for entry in reversed(self._entries):
-                if entry[:2] == (worker.secret_data_hash, record.version):
+        for entry in sorted(self._entries, key=lambda item: item.version)[::-1]:
+            if entry.secret_data_hash == worker.secret_data_hash and entry.version <= version:
+                count = min(interval_count * interval, version - entry.version + 1)
+                lineage = await self._reader.list_lineage(version, count)
+                if any(record.version == entry.version for record in lineage):
                     return entry.gradient
         return None
 

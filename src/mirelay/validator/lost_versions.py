@@ -25,7 +25,7 @@ _logger = logging.getLogger(__name__)
 
 
 class LostVersions:
-    """A version stays lost until `forget_losses`, because each attempt costs a timeout."""
+    """A version stays lost until it is forgotten, because each attempt costs a timeout."""
 
     def __init__(self, client: NetworkClient) -> None:
         self._client = client
@@ -37,6 +37,9 @@ class LostVersions:
 
     def forget_losses(self) -> None:
         self._versions.clear()
+
+    def forget_versions(self, *versions: int) -> None:
+        self._versions.difference_update(versions)
 
     async def count_archived_versions(self) -> int:
         archive = (await self._client.get_network()).archive

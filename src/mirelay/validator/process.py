@@ -419,7 +419,8 @@ class _Validator:
             if job.undo is None:
                 verdict = await runner.run_job(job)
             else:
-                reader = self._create_reader("undo-weights")
+                # An undo cannot skip a version, so each attempt asks the archive again.
+                reader = self._create_reader("undo-weights", LostVersions(self._client))
                 verdict = await undo_turn(
                     self._client, self._key, runner.worker, reader, job.turn, job.undo
                 )
