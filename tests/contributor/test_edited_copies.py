@@ -1,8 +1,11 @@
 """A conversion, a branch or an edited copy stays used or excluded (F1912, F1915, F1916)."""
 
+import json
+
 import pytest
 
 from mirelay.cli.data_selection import confirm_selection
+from mirelay.cli.indexing import index_with_progress
 from mirelay.contributor.decision_contents import refresh_selection
 from mirelay.contributor.review.session import Decision
 from mirelay.contributor.state import StateDirectory
@@ -10,7 +13,6 @@ from mirelay.tasks.text.files import scan_text_files
 from mirelay.tasks.text.formats import TextFormat
 from tests.contributor.test_review import create_specification, list_keys, start_session
 from tests.contributor.test_used_text import EDITS, TEXT, Contribution, create_text
-from tests.support.known_bugs import expect_failure
 from tests.tasks.sequence_models import create_conversation, write_records, write_tone
 from tests.tasks.test_chat import import_chat
 from tests.tasks.test_recording_segments import convert_recording
@@ -129,16 +131,47 @@ def test_exclusion_covers_an_earlier_and_shorter_copy(tmp_path):
     assert list_usable_texts(tmp_path, TEXT, **texts) == [b"other.txt"]
 
 
-@expect_failure("F1936: a file that has most of an excluded file's text counts as its copy")
 def test_exclusion_of_a_short_note_spares_files_with_its_footer(tmp_path):
     footer = create_text(1, 10)
     texts = {f"letter{index}": create_text(2 + index) + footer for index in range(20)}
-    assert len(list_usable_texts(tmp_path, f"See you soon. {footer}", **texts)) == 20
+    note = f"See you soon. {footer}"
+    paths = list_usable_texts(tmp_path, note, copy=note, **texts)
+    assert set(paths) == {f"{name}.txt".encode() for name in texts}
 
 
-@expect_failure("F1941: duplicates are left out only after the review page has listed them")
+@pytest.mark.parametrize("paragraph_count", [1, 60, 2000])
+def test_exclusion_covers_short_excerpts(tmp_path, paragraph_count):
+    """F1915: each has 96 letters."""
+    text = create_text(0, paragraph_count)
+    starts = range(0, len(text) - 112, len(text) // 20)
+    texts = {f"excerpt{start}": text[start : start + 112] for start in starts}
+    assert list_usable_texts(tmp_path, text, other=create_text(2), **texts) == [b"other.txt"]
+
+
+@pytest.mark.parametrize("kind", ["growing backups", "edited copies", "long quotations"])
+def test_many_copies_of_an_excluded_file_are_no_boilerplate(tmp_path, kind):
+    text = create_text(0, 30 if kind == "long quotations" else 3)
+    additions = {
+        "growing backups": lambda index: create_text(1, 10 * index),
+        "edited copies": lambda index: create_text(index, 1),
+        "long quotations": create_text,
+    }
+    texts = {f"copy{index}": f"{text}\n{additions[kind](index)}" for index in range(1, 13)}
+    assert list_usable_texts(tmp_path, text, **texts) == []
+
+
 async def test_review_lists_no_duplicate_that_turns_leave_out(chat, tmp_path):
     start = ("My neighbor is ill.", "Cook")
     records = create_conversation(*start), create_conversation(*start, "And?", "Visit")
     write_records(tmp_path / "a.jsonl", *records)
     assert list(list_keys(await start_session(tmp_path, chat, "a.jsonl"))) == ["a.jsonl:2"]
+
+
+@pytest.mark.parametrize("name", ["next-byte", "chat"])
+def test_commands_list_the_duplicates_that_turns_leave_out(chat, tmp_path, capsys, name):
+    """F1941"""
+    for path, text in (("a.txt", TEXT), ("b.txt", f"New.\n{TEXT}"), ("c.txt", create_text(1))):
+        (tmp_path / path).write_text(text)
+    options = json.loads(chat.options_json) if name == "chat" else {}
+    index_with_progress(name, options, tmp_path, is_contributed=True)
+    assert capsys.readouterr().err.endswith("repeated elsewhere in DATA):\n  b.txt\n")

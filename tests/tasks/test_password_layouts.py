@@ -11,6 +11,7 @@ TEMPLATES = [
     *("<password>{}</password>", "<db:userPassword> {} </db:userPassword>"),
     *('<add key="DbPassword" value="{}"/>', '<property name="password">{}</property>'),
     *("I set the password as {}", "The password has been changed to {}.", "user: ann pass: {}"),
+    *("Gmail pass: {}", "wifi pass: {}", "pass: {}"),
     *("{} is my password", 'I use "{}" as the wifi password.', "Das Passwort lautet {}"),
 ]
 
@@ -43,6 +44,8 @@ def test_password_of_letters_is_found_in_xml(value):
         *("The password is\nrequired.", "Password (optional): see below", "pass: true"),
         *("<password>${env.PASSWORD}</password>", "<password>password</password>"),
         *("Store the password as sha256 digest.", "Argon2id is the best password hash."),
+        *("boarding pass: LH1234", "First pass: 120000 rows", "Ski pass = 2024AB17"),
+        *("The password is public.", "The password is broken.", "That password is common."),
         *("first pass: 12 errors", "bypass: option1"),
         *("Convert the password to\nbytes(32)", "What is my password?"),
     ],

@@ -38,9 +38,9 @@ def index_with_progress(
     if task_name == TEXT_TASK_NAME and path.is_dir():
         from mirelay.tasks.text.files import list_skipped_text  # It imports NumPy.
 
-        _report_skipped_paths(list_skipped_text(path))
+        _report_skipped_paths(list_skipped_text(path, lists_duplicates=is_contributed))
     if task_name in SEQUENCE_SUFFIXES:
-        _report_sequences(task_name, options, path)
+        _report_sequences(task_name, options, path, is_contributed)
     if task_name not in PHOTO_OPTION_TYPES or not path.is_dir():
         return
     # Imported here, because the other tasks need neither Pillow nor SQLite.
@@ -77,8 +77,11 @@ def index_with_progress(
         raise TaskError(f"{lines[0]} A turn needs at least {min_photo_count}.")
 
 
-def _report_sequences(task_name: str, options: Mapping[str, Any], path: Path) -> None:
+def _report_sequences(
+    task_name: str, options: Mapping[str, Any], path: Path, is_contributed: bool
+) -> None:
     # Imported here, because they import NumPy.
+    from mirelay.tasks.sequences.comparison import skip_duplicates
     from mirelay.tasks.sequences.examples import is_pack
     from mirelay.tasks.sequences.readers import create_reader
 
@@ -86,6 +89,8 @@ def _report_sequences(task_name: str, options: Mapping[str, Any], path: Path) ->
         return
     reader = create_reader(task_name, options)
     reader.read_path(path)
+    if is_contributed:
+        skip_duplicates(reader)
     click.echo(f"{format_path(path)} has {len(reader.examples):,} usable examples.", err=True)
     _report_skipped_paths(reader.skipped_items)
 

@@ -24,6 +24,7 @@ from mirelay.tasks.photos.decoding import (
 from mirelay.tasks.photos.index import EmptyIndexError, update_index
 from mirelay.tasks.photos.options import PHOTO_OPTION_TYPES, PhotoOptions
 from mirelay.tasks.photos.scanning import scan_directory
+from mirelay.tasks.sequences.comparison import skip_duplicates
 from mirelay.tasks.sequences.examples import Example, ExampleReader, is_pack
 from mirelay.tasks.sequences.options import SEQUENCE_SUFFIXES
 from mirelay.tasks.sequences.readers import create_reader
@@ -123,6 +124,7 @@ def _is_photo(path: Path) -> bool:
 
 def _iterate_sequences(reader: ExampleReader, data_path: Path) -> Iterator[Item]:
     reader.read_path(data_path)
+    skip_duplicates(reader)
     hashes = defaultdict[tuple[bytes, int], list[bytes]](list)
     for digest, location in reader.locations.items():
         hashes[location].append(digest)

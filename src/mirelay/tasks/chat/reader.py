@@ -31,7 +31,7 @@ from mirelay.tasks.sequences.examples import (
 )
 from mirelay.tasks.sequences.options import CHAT_SUFFIXES, ChatOptions
 from mirelay.tasks.sequences.processor import read_chat_template
-from mirelay.tasks.text.edited_copies import is_excluded_text, list_passage_ids
+from mirelay.tasks.text.edited_copies import ExcludedTextSearch, list_passage_ids
 from mirelay.tasks.text.formats import TextFormat, is_format_at_least, use_text_format
 from mirelay.tasks.text.personal_data import (
     PARAGRAPH_SKIP_REASON,
@@ -66,22 +66,22 @@ class ChatReader(ExampleReader):
         self._saved_prompt_ids: set[bytes] = set()
 
     def _read_files(self, paths: list[Path]) -> None:
-        skipped_count = len(self.skipped_items)
-        self._read_each_file(paths)
+        skipped_count, copied_paths = len(self.skipped_items), _find_excluded_texts(paths)
+        self._read_each_file(paths, copied_paths)
         ids = {key for key, items in self._branches.items() if len(items) > _MAX_BRANCH_COUNT}
         if ids != self._saved_prompt_ids:  # Their conversations were refused as branches.
             self._saved_prompt_ids, self._byte_count = ids, 0
             del self.skipped_items[skipped_count:]
             for collection in (self.examples, self.locations, self.first_conversations):
                 collection.clear()
-            self._read_each_file(paths)
+            self._read_each_file(paths, copied_paths)
 
-    def _read_each_file(self, paths: list[Path]) -> None:
+    def _read_each_file(self, paths: list[Path], copied_paths: set[object]) -> None:
         for path in paths:
             with self._skip_if_unusable(path):
                 if not has_json_records(path, text := read_text(path)):
                     self.content_ids[self._get_location()] |= list_passage_ids(text.encode())
-                    if is_excluded_text(text.encode()):
+                    if path in copied_paths:
                         raise UnusableError(SkipReason.REVIEWED)
                     self._add_text(parse_content(text))
                     continue
@@ -195,6 +195,15 @@ class ChatReader(ExampleReader):
         # Neighbors share one token, because the first token of an example is not a target.
         parts = (tokens[start : start + length] for start in range(0, len(tokens) - 1, length - 1))
         return [Example(part, np.arange(len(part)) > 0) for part in parts]
+
+
+def _find_excluded_texts(paths: list[Path]) -> set[object]:
+    search = ExcludedTextSearch()
+    for path in paths if get_active_review().excluded_ids else ():
+        with suppress(UnusableError, UnicodeError, OSError):  # The reader lists these.
+            if not has_json_records(path, text := read_text(path)):
+                search.add_file(path, text.encode())
+    return search.find_copies()
 
 
 def _count_identifying_messages(messages: Sequence[Message]) -> int | None:

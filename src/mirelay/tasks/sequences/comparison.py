@@ -10,10 +10,11 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from mirelay.tasks.sequences.examples import Example, FileExample
+from mirelay.tasks.sequences.examples import Example, ExampleReader, FileExample
 from mirelay.tasks.sequences.name_ids import compute_name_ids
 from mirelay.tasks.task import Indices
 from mirelay.tasks.text.passages import (
+    DUPLICATE_REASON,
     MAX_CONTEXT_COUNT,
     PassageComparison,
     normalize_passage,
@@ -112,6 +113,14 @@ class SequenceComparison:
     def _decode_text(self, tokens: NDArray[np.int32]) -> bytes:
         """A boundary between two examples can split a character."""
         return self._decode(tokens.tolist()).replace("\ufffd", "").encode()
+
+
+def skip_duplicates(reader: ExampleReader) -> None:
+    """Leave `reader` with the examples that a contributor's turns can use."""
+    if digests := list(reader.examples):
+        examples, indices = list(reader.examples.values()), np.arange(len(digests))
+        duplicates = SequenceComparison(examples, indices, reader.decode_tokens).find_duplicates()
+        reader.skip_examples([digests[index] for index in duplicates], DUPLICATE_REASON)
 
 
 def _is_plain_text(example: Example) -> bool:

@@ -101,6 +101,17 @@ class ExampleReader(ABC):
         self._read_files([path] if path.suffix.lower() in self.suffixes else [])
         return set[bytes]().union(*self.content_ids.values())
 
+    def skip_examples(self, digests: Iterable[bytes], reason: str) -> None:
+        """Remove and list examples that `read_path` has added."""
+        locations = []
+        for digest in digests:
+            del self.examples[digest]
+            locations.append(self.locations.pop(digest))
+        kept_locations = set(self.locations.values())
+        for location in dict.fromkeys(locations):
+            text = f"only the part that is {reason}" if location in kept_locations else reason
+            self._skip_item(self._root / os.fsdecode(location[0]), text, location[1])
+
     def decode_tokens(self, tokens: Iterable[int]) -> str:
         return str(self._tokenizer.decode(list(map(int, tokens)))).strip()
 

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from mirelay.tasks.data.packs import read_pack_tensors
 from mirelay.tasks.task import Batch, ExampleIds, Indices, TaskError
-from mirelay.tasks.text.files import MAX_TEXT_BYTES, TEXT_SUFFIXES, scan_text_files
+from mirelay.tasks.text.files import MAX_TEXT_BYTES, TEXT_SUFFIXES, WINDOW_LENGTH, scan_text_files
 from mirelay.tasks.text.formats import TextFormat, is_format_at_least
 from mirelay.tasks.text.passages import PassageComparison, pack_signatures
 from mirelay.tasks.text.personal_data import remove_personal_data
@@ -20,7 +20,7 @@ from mirelay.tasks.text.personal_data import remove_personal_data
 Sequences: TypeAlias = NDArray[np.uint8]  # Shape (examples, sequence_length).
 
 _PACK_METADATA = {"mirelay_text_format_version": "1"}
-_WINDOW_LENGTH, _MAX_HASH_COUNT = 32, 8
+_MAX_HASH_COUNT = 8
 
 
 class TextDataset:
@@ -70,8 +70,8 @@ class _TextComparison:
 
     def __init__(self, sequences: Sequences, text_order: Indices, is_pack: bool) -> None:
         passages = (sequences[index].tobytes() for index in text_order)
-        hash_count = min(max(sequences.shape[1] // _WINDOW_LENGTH, 2), _MAX_HASH_COUNT)
-        self._passages = PassageComparison(passages, _WINDOW_LENGTH, hash_count)
+        hash_count = min(max(sequences.shape[1] // WINDOW_LENGTH, 2), _MAX_HASH_COUNT)
+        self._passages = PassageComparison(passages, WINDOW_LENGTH, hash_count)
         self._text_order, self._is_pack = text_order, is_pack
         self._hashes = np.empty((len(sequences), hash_count), np.uint64)
         self._hashes[text_order] = self._passages.hashes

@@ -1,42 +1,86 @@
-"""Recognizes an edited copy of an excluded text file, by a sample of the file's passages."""
+"""Recognizes edited copies and excerpts of excluded text files (journal/data-selection.md)."""
 
 import functools
+from collections import Counter
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from mirelay.tasks.data.selection import EXAMPLE_ID_BYTES, get_active_review
-from mirelay.tasks.text.passages import PassageIndex
+from mirelay.tasks.text.passages import MAX_CONTEXT_COUNT, PassageIndex
 
 _WINDOW_LENGTH = 32
-_SAMPLE_COUNT = 64
-_EXCERPT_SAMPLE_COUNT = 8  # An excerpt has about that many samples if it is an eighth of the file.
+_BLOCK_LENGTH = 64  # An exclusion stores a window from each run of so many letters and digits.
+_MIN_SAMPLE_COUNT, _MAX_SAMPLE_COUNT = 64, 1 << 14  # Of one excluded file.
+_MAX_BOILERPLATE_BLOCK_COUNT = 64
 
 
 def list_passage_ids(content: bytes) -> set[bytes]:
-    """Return the lowest hashes of all windows, so an edit changes only those that it touches."""
-    lowest = np.zeros(0, np.uint64)
-    for hashes in PassageIndex([content], _WINDOW_LENGTH).iterate_window_hashes():
-        lowest = _select_lowest(lowest, hashes)
-    return {value.to_bytes(EXAMPLE_ID_BYTES, "little") for value in lowest.tolist()}
+    """Return the hashes of evenly spaced windows, so an edit changes only those that it touches."""
+    index = PassageIndex([content], _WINDOW_LENGTH)
+    count = min(max(index.window_count // _BLOCK_LENGTH + 2, _MIN_SAMPLE_COUNT), _MAX_SAMPLE_COUNT)
+    hashes = index.compute_hashes(count)[0].tolist()
+    return {value.to_bytes(EXAMPLE_ID_BYTES, "little") for value in hashes}
 
 
-def is_excluded_text(content: bytes) -> bool:
-    """Return whether `content` has half of an excluded file's text, or is a long excerpt of it."""
-    if not (ids := get_active_review().excluded_ids):
-        return False
-    excluded, matches, lowest = _sort_ids(ids), set[int](), np.zeros(0, np.uint64)
-    for hashes in PassageIndex([content], _WINDOW_LENGTH).iterate_window_hashes():
-        is_match = excluded.take(excluded.searchsorted(hashes), mode="clip") == hashes
-        matches.update(hashes[is_match].tolist())
-        lowest = _select_lowest(lowest, hashes)
-    is_excerpt = matches.issuperset(lowest[:_EXCERPT_SAMPLE_COUNT].tolist())
-    return is_excerpt or 2 * len(matches) >= len(lowest)
+class _Overlap(NamedTuple):
+    """What a file has of the excluded text."""
+
+    hashes: NDArray[np.uint64]  # Of its excluded windows.
+    blocks: NDArray[np.int64]  # The index of the block in which each of them starts.
+    block_count: int
+    other_hashes: set[int]  # A sample of the windows in its other blocks.
+
+    def is_copy(self, boilerplate_hashes: list[int]) -> bool:
+        """It has half of a short excluded file or 2 kB of a long one, or is half excluded text."""
+        is_specific = ~np.isin(self.hashes, np.array(boilerplate_hashes, np.uint64))
+        specific_count = len(np.unique(self.blocks[is_specific]))
+        return 2 * len(
+            np.unique(self.hashes[is_specific])
+        ) >= _MIN_SAMPLE_COUNT or specific_count >= self.block_count - len(np.unique(self.blocks))
 
 
-def _select_lowest(lowest: NDArray[np.uint64], hashes: NDArray[np.uint64]) -> NDArray[np.uint64]:
-    candidates = hashes[hashes < lowest[-1]] if len(lowest) == _SAMPLE_COUNT else hashes
-    return np.union1d(lowest, candidates)[:_SAMPLE_COUNT]
+class ExcludedTextSearch:
+    """Compares all text files of a dataset with the active exclusions."""
+
+    def __init__(self) -> None:
+        self._excluded_hashes = _sort_ids(get_active_review().excluded_ids)
+        self._overlaps: dict[object, _Overlap] = {}
+
+    def add_file(self, key: object, content: bytes) -> None:
+        if not len(excluded := self._excluded_hashes):
+            return
+        index, start, matches, samples = PassageIndex([content], _WINDOW_LENGTH), 0, [], []
+        for hashes in index.iterate_window_hashes():
+            blocks = np.arange(start, start := start + len(hashes)) // _BLOCK_LENGTH
+            is_match = excluded.take(excluded.searchsorted(hashes), mode="clip") == hashes
+            matches.append((hashes[is_match], blocks[is_match]))
+            is_sampled = hashes % np.uint64(_BLOCK_LENGTH) == 0
+            samples.append(hashes[is_sampled][~np.isin(blocks[is_sampled], blocks[is_match])])
+        hashes, blocks = map(np.concatenate, zip(*matches, strict=True))
+        if len(hashes):
+            block_count = -(-index.window_count // _BLOCK_LENGTH)
+            other_hashes = set(np.concatenate(samples).tolist())
+            self._overlaps[key] = _Overlap(hashes, blocks, block_count, other_hashes)
+
+    def find_copies(self) -> set[object]:
+        boilerplate_hashes = self._list_boilerplate_hashes()
+        return {key for key, item in self._overlaps.items() if item.is_copy(boilerplate_hashes)}
+
+    def _list_boilerplate_hashes(self) -> list[int]:
+        """Return the windows that are a short part of many files whose other text differs.
+
+        The backups of a growing file count once, because the longest has the others' text.
+        """
+        counts, seen_hashes = Counter[int](), set[int]()
+        for item in sorted(self._overlaps.values(), key=lambda item: -item.block_count):
+            max_count = min(item.block_count / 2, _MAX_BOILERPLATE_BLOCK_COUNT)
+            is_distinct = 2 * len(item.other_hashes & seen_hashes) < len(item.other_hashes)
+            if is_distinct and len(np.unique(item.blocks)) <= max_count:
+                counts.update(set(item.hashes.tolist()))
+            seen_hashes |= item.other_hashes
+        return [value for value, count in counts.items() if count > MAX_CONTEXT_COUNT]
 
 
 @functools.lru_cache(maxsize=1)

@@ -1,49 +1,63 @@
 """Selects the text files of a directory. This module does not import torch."""
 
+import itertools
 import os
 from contextlib import suppress
 from pathlib import Path
 
 from mirelay.tasks.photos.decoding import SkipReason
 from mirelay.tasks.photos.scanning import Scan, SkippedPath, scan_directory
-from mirelay.tasks.text.edited_copies import is_excluded_text
+from mirelay.tasks.text.edited_copies import ExcludedTextSearch
 from mirelay.tasks.text.formats import TextFormat, is_format_at_least
+from mirelay.tasks.text.passages import DUPLICATE_REASON, PassageComparison
 from mirelay.tasks.text.personal_data import PARAGRAPH_SKIP_REASON, remove_personal_data
 from mirelay.tasks.text.secrets import has_encoded_secret
 
 TEXT_SUFFIXES = (".txt", ".md", ".rst")
 MAX_TEXT_BYTES = 256 << 20
+WINDOW_LENGTH = 32
+_PASSAGE_BYTES = 64  # The default `sequence_length`.
 
 
 def scan_text_files(directory: Path) -> Scan:
     """Pinned custom tasks call this, so its result depends on the active `TextFormat`."""
     uses_earlier_rules = not is_format_at_least(TextFormat.ARMORED_KEYS)
     files, skipped_paths = scan_directory(directory, (), uses_earlier_rules=uses_earlier_rules)
-    scan = Scan([], skipped_paths)
-    for file in files:
-        if reason := _find_exclusion(directory / os.fsdecode(file.path)):
+    scan, search = Scan([], skipped_paths), ExcludedTextSearch()
+    reasons = [_find_exclusion(directory, file.path, search) for file in files]
+    copied_paths = search.find_copies()
+    for file, own_reason in zip(files, reasons, strict=True):
+        if reason := SkipReason.REVIEWED if file.path in copied_paths else own_reason:
             scan.skipped_paths.append(SkippedPath(file.path, reason))
         else:
             scan.files.append(file)
     return scan
 
 
-def list_skipped_text(directory: Path) -> list[SkippedPath]:
+def list_skipped_text(directory: Path, *, lists_duplicates: bool = False) -> list[SkippedPath]:
     """Return the files that `next-byte` skips, wholly or in part."""
-    files, skipped_paths = scan_text_files(directory)
+    (files, skipped_paths), paths, passages = scan_text_files(directory), [], list[bytes]()
     for file in files:
         # Loading the dataset reports these errors.
         with (
             suppress(OSError, UnicodeError),
             (directory / os.fsdecode(file.path)).open(encoding="utf-8-sig") as stream,
         ):
-            if remove_personal_data(text := stream.read(MAX_TEXT_BYTES)) != text:
+            if (usable_text := remove_personal_data(text := stream.read(MAX_TEXT_BYTES))) != text:
                 skipped_paths.append(SkippedPath(file.path, PARAGRAPH_SKIP_REASON))
-    return skipped_paths
+            if lists_duplicates and len(passages) * _PASSAGE_BYTES < MAX_TEXT_BYTES:
+                content = usable_text.encode()
+                starts = range(0, len(content) - _PASSAGE_BYTES + 1, _PASSAGE_BYTES)
+                passages += (content[start : start + _PASSAGE_BYTES] for start in starts)
+                paths += [file.path] * len(starts)
+    is_duplicate = PassageComparison(passages, WINDOW_LENGTH, 2).is_duplicate
+    reason = f"only the part that is {DUPLICATE_REASON}"
+    duplicate_paths = dict.fromkeys(itertools.compress(paths, is_duplicate))
+    return skipped_paths + [SkippedPath(path, reason) for path in duplicate_paths]
 
 
-def _find_exclusion(path: Path) -> SkipReason | None:
-    if path.suffix.lower() not in TEXT_SUFFIXES:
+def _find_exclusion(directory: Path, name: bytes, search: ExcludedTextSearch) -> SkipReason | None:
+    if (path := directory / os.fsdecode(name)).suffix.lower() not in TEXT_SUFFIXES:
         return SkipReason.NOT_TEXT
     try:
         with path.open("rb") as file:
@@ -51,6 +65,5 @@ def _find_exclusion(path: Path) -> SkipReason | None:
             content = file.read(size_bytes)
     except OSError:
         return SkipReason.UNREADABLE
-    if is_excluded_text(content):
-        return SkipReason.REVIEWED
+    search.add_file(name, content)
     return SkipReason.SECRET if has_encoded_secret(content) else None

@@ -11,6 +11,7 @@ from mirelay.tasks.task import Indices
 
 # A phrase or reply in more different examples than this is boilerplate, and no sign of a copy.
 MAX_CONTEXT_COUNT = 4
+DUPLICATE_REASON = "repeated elsewhere in DATA"
 
 # Wrapping, indentation, punctuation and the case of ASCII letters do not make text new.
 _IGNORED_BYTES = bytes(value for value in range(128) if not bytes([value]).isalnum())
@@ -36,7 +37,7 @@ class PassageIndex:
             stops.append(len(stream))
         stream += bytes(max(window_length - len(stream), 0))
         self._offsets, self._window_length = np.array(stops), window_length
-        self._window_count = len(stream) - window_length + 1
+        self.window_count = len(stream) - window_length + 1
         self._words = np.ndarray((len(stream) - _WORD_BYTES + 1,), "<u8", stream, strides=(1,))
 
     def compute_hashes(self, window_count: int) -> NDArray[np.uint64]:
@@ -46,13 +47,13 @@ class PassageIndex:
     def _compute_starts(self, window_count: int) -> Indices:
         first, last = self._offsets[:-1], self._offsets[1:] - self._window_length
         starts = np.linspace(first, last, window_count, axis=1).astype(np.int64)
-        return starts.clip(0, self._window_count - 1)
+        return starts.clip(0, self.window_count - 1)
 
     def iterate_window_hashes(self) -> Iterator[NDArray[np.uint64]]:
         """Yield the hash at each offset, in chunks."""
-        for start in range(0, self._window_count, _CHUNK_LENGTH):
+        for start in range(0, self.window_count, _CHUNK_LENGTH):
             yield self._hash_windows(
-                np.arange(start, min(start + _CHUNK_LENGTH, self._window_count))
+                np.arange(start, min(start + _CHUNK_LENGTH, self.window_count))
             )
 
     def _hash_windows(self, starts: Indices) -> NDArray[np.uint64]:
@@ -76,7 +77,7 @@ class PassageComparison(PassageIndex):
     def is_duplicate(self) -> NDArray[np.bool_]:
         """Whether each passage repeats earlier text as a whole, at any offset."""
         hashes, ranks = np.unique(self.hashes.ravel(), return_inverse=True)
-        first_starts = np.full(len(hashes), self._window_count)
+        first_starts = np.full(len(hashes), self.window_count)
         for starts, found_ranks in self._iterate_matches(hashes):
             np.minimum.at(first_starts, found_ranks, starts)
         shifts = self._starts - first_starts[ranks].reshape(self._starts.shape)

@@ -47,6 +47,7 @@ _DESCRIPTION = (
     r"(?!(?:\w{0,16}(?:pass|pwd|secret)\w*|\w+(?:ed|ing|[ai]ble|ive|ly|ary|ory|ent|ant|al|ous)"
     r"|(?:in)?(?:correct|valid|secure)|(?:un)?(?:known|safe|set)|strong(?:er)?|unique|simple"
     r"|complex|private|hidden|chosen|forgotten|stolen|written|longer|shorter|enough|always|either"
+    r"|public|broken|weaker|common|similar|unclear|obsolete"
     r"|random|string|boolean|default|number|falsch|richtig|ungültig|incorrecta)\b)"
 )
 _NO_IDENTIFIER = r"(?!\d+-[a-z]|sha\d|md5|utf|base64|b64|argon2|pbkdf|pass\w*\d\b[,)])"
@@ -103,6 +104,12 @@ _SYMBOL_VALUE = (
     r"(?!\w*[(\[][^)\] ]*[)\]](?!\w))[a-z\d!@#]"
     r"(?:[a-z\d!@#$%&*_+?^~()\[\]-]|\.(?=\d)){5,128}+(?![{=/]|\.\w)|\d{6})"
 )
+# After these words, "pass" is a ticket or a run. Each lookbehind needs a fixed width.
+_PASS_KINDS = (
+    "boarding|bus|rail|train|travel|transit|ski|lift|day|season|weekend|parking|mountain|press"
+    "|first|second|third|1st|2nd|3rd|final|last|next|each|per|forward|backward|render|tests"
+)
+_NO_OTHER_PASS = "".join(rf"(?<!\b{word} )" for word in _PASS_KINDS.split("|"))
 _ANY_LABEL = re.compile(f"{_PASSWORD_LABEL}|pass")
 _QUOTED_LINE_BREAK = re.compile(r"\n[> \t]*")
 _CONTEXT_LENGTH = 256
@@ -112,7 +119,7 @@ _WRAPPED_CREDENTIAL = re.compile(
     r"(?: (?:for|to|of|on|at|i use|we use)(?: [^\s:]{1,30}){0,4}?)?"
     r"(?:\** ?[:=]\** ?| (?:(?:is|was|ist|lautet|est|es|é|will be|has been)"
     r"(?: (?:now|still|just|(?:set|reset|changed) to))?|as|to):? )"
-    r"|\bpass ?[:=] ?"
+    rf"|\b{_NO_OTHER_PASS}pass ?[:=] ?"
     r"""|<[\w:-]{0,24}(?:password|passwd|passphrase|pwd)>(?: ?<!\[cdata\[)? ?"""
     r"""|"[\w.-]{0,24}password"(?: value="|>))"""
     rf"{_OPENING}{_SYMBOL_VALUE}"
