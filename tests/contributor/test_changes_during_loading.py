@@ -17,6 +17,7 @@ from mirelay.contributor.worker import Worker
 from mirelay.tasks.data.example_ids import list_example_ids
 from mirelay.tasks.task import TaskError
 from mirelay.tasks.text import dataset as text_dataset
+from tests.support.known_bugs import expect_failure
 from tests.tasks.photo_files import create_image
 
 TASK_OPTIONS = {"next-byte": {"depth": 1, "width": 64}, "masked-photos": {"preset": "micro"}}
@@ -172,5 +173,34 @@ async def test_failed_load_is_repeated_without_the_removed_files(
         with pytest.raises(TaskError, match="incomplete"):
             await worker.refresh_dataset(ignores_new_files=True)
     paths[-1].unlink()
+    await worker.refresh_dataset(ignores_new_files=True)
+    assert len(worker.trainer.indices) == 3 * 128
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "temporary lock",
+        "permanent lock",
+        pytest.param("log", marks=expect_failure("F981: the task may have read a changed file")),
+    ],
+)
+async def test_lock_file_of_a_custom_loader_causes_no_reload(custom_loader, monkeypatch, change):
+    def load_with_lock(path, sequence_length):
+        (lock := path / "nested/lock").write_text(str(len(calls)) if change == "log" else "")
+        calls.append(path)
+        os.utime(lock, (0, len(calls)))  # The file system's clock may be coarse.
+        if change == "temporary lock":
+            lock.unlink()
+        os.utime(lock.parent, (0, len(calls)))
+        return text_dataset.load_text(path, sequence_length)
+
+    calls, worker = [], custom_loader.worker
+    monkeypatch.setattr("mirelay.tasks.text.task.load_text", load_with_lock)
+    await worker.load_trainer()
+    calls_before_turn = list(calls)
+    await worker.refresh_dataset(ignores_new_files=True)
+    assert calls == calls_before_turn
+    custom_loader.paths[0].unlink()
     await worker.refresh_dataset(ignores_new_files=True)
     assert len(worker.trainer.indices) == 3 * 128

@@ -1,16 +1,22 @@
 """Growing text keeps its turn (F1978), and a saved prompt is no branch (F1979)."""
 
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
 from mirelay.cli.data_selection import confirm_selection
+from mirelay.contributor import effects
 from mirelay.contributor.data_stamps import read_data_stamps
+from mirelay.contributor.host import Contributor
 from mirelay.contributor.review.session import Decision
 from mirelay.contributor.state import StateDirectory
-from mirelay.contributor.submission import SelfCheckError
+from mirelay.contributor.submission import EncodedTurn, SelfCheckError, save_encoded_turn
 from mirelay.contributor.turn_examples import TurnExampleCheck
+from mirelay.contributor.work import WorkOptions
+from mirelay.protocol.records import Turn
 from mirelay.tasks.data.selection import DataSelection
+from tests.contributor.test_key_backup import INVITE
 from tests.contributor.test_review import create_specification, list_keys, start_session
 from tests.contributor.test_used_text import create_text
 from tests.tasks.sequence_models import create_conversation, write_records
@@ -51,6 +57,32 @@ def test_upload_allows_only_appended_text(task, tmp_path, monkeypatch, change):
     else:
         with pytest.raises(SelfCheckError, match="changed or removed"):
             check.require_allowed_examples(ids, trainer)
+
+
+@pytest.mark.parametrize("is_appended", [False, True])
+async def test_saved_result_of_a_growing_file_is_trained_again(
+    task, tmp_path, monkeypatch, is_appended
+):
+    """Without a result, the turn trains. With an outdated one, it would be withdrawn."""
+    monkeypatch.setattr("mirelay.contributor.turn_examples.load_pinned_task", lambda *_: task)
+    (root := tmp_path / "data").mkdir()
+    (state := StateDirectory(tmp_path / "state")).initialize(INVITE)
+    (root / "log.txt").write_text(text := create_text(0, 2))
+    turn, ids = (
+        Turn(1, "c" * 64, 0, "a" * 64, 1, 0, 1, 0),
+        task.load_dataset(root).get_example_ids(),
+    )
+    result = EncodedTurn(1, turn.parent_hash, (b"delta",), "b" * 64, ids.tobytes())
+    save_encoded_turn(state.submission_path, turn, result)
+    (root / "log.txt").write_text(text + " and more" * is_appended)
+    client, specification = AsyncMock(), create_specification("chat", task._options)
+    client.get_genesis.return_value.task = specification
+    monkeypatch.setattr(
+        "mirelay.contributor.worker.fetch_task", AsyncMock(return_value=specification)
+    )
+    contributor = Contributor(client, SimpleNamespace(directory=state), WorkOptions(data_path=root))
+    loaded = await contributor._execute_effect(effects.LoadResult(turn))
+    assert loaded == (None if is_appended else result)
 
 
 @pytest.mark.parametrize("example", [(), ("Keep it short.", "OK.")])

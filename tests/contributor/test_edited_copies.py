@@ -1,7 +1,9 @@
 """A conversion, a branch or an edited copy stays used or excluded (F1912, F1915, F1916)."""
 
 import json
+import wave
 
+import numpy as np
 import pytest
 
 from mirelay.cli.data_selection import confirm_selection
@@ -13,6 +15,7 @@ from mirelay.tasks.text.files import scan_text_files
 from mirelay.tasks.text.formats import TextFormat
 from tests.contributor.test_review import create_specification, list_keys, start_session
 from tests.contributor.test_used_text import EDITS, TEXT, Contribution, create_text
+from tests.support.known_bugs import expect_failure
 from tests.tasks.sequence_models import create_conversation, write_records, write_tone
 from tests.tasks.test_chat import import_chat
 from tests.tasks.test_recording_segments import convert_recording
@@ -42,10 +45,55 @@ def test_conversion_of_a_used_recording_is_used(speech, keeps_original):
     assert speech.count_unused() == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F1915: only the name relates them")
-def test_renamed_conversion_is_used(speech):
+def write_speech(path, seed):
+    """Syllables with random pitches and loudness."""
+    generator, times = np.random.default_rng(seed), np.arange(2400) / 16_000
+    syllables = [
+        np.hanning(len(times))
+        * sum(generator.uniform(0, 2000) * np.sin(2 * np.pi * n * pitch * times) for n in range(12))
+        for pitch in generator.uniform(100, 200, 5)
+    ]
+    path.parent.mkdir(exist_ok=True)
+    with wave.open(str(path), "wb") as file:
+        file.setparams((1, 2, 16_000, 0, "NONE", ""))
+        file.writeframes(np.concatenate(syllables).astype("<i2").tobytes())
+    path.with_suffix(".txt").write_text("Ja")
+    return path
+
+
+@pytest.mark.parametrize("suffix", ["mp3", "aac", "wav"])
+@pytest.mark.parametrize("state", ["used", "excluded", "unused"])
+async def test_renamed_conversion_is_the_same_recording(speech, tmp_path, state, suffix):
+    original = write_speech(speech.data / "a.wav", 0)
+    source = write_speech(tmp_path / "source.wav", 0)
+    copy = convert_recording(source, "aac" if suffix == "aac" else "mp3")
+    if suffix == "wav":  # The same format, with other samples.
+        copy = copy.rename(tmp_path / "other.wav")
+    if state == "used":
+        speech.use_examples()
+    session = await start_session(tmp_path, create_specification("speech", speech.task._options))
+    if state == "excluded":
+        session.apply_decision(Decision(excluded_keys={list_keys(session)["a.wav"]}))
+    if state != "unused":
+        original.unlink()
+    copy.rename(speech.data / f"b.{suffix}").with_suffix(".txt").write_text("Ja!")
+    # Another speaker's recording has the original's name, length and transcript.
+    convert_recording(other := write_speech(speech.data / "bob/a.wav", 1), "mp3")
+    other.unlink()
+    if state == "used":
+        assert speech.count_unused() == 1
+    else:
+        await session.load_items()
+        assert set(list_keys(session)) == {"bob/a.mp3", *["a.wav"] * (state == "unused")}
+
+
+@expect_failure("F1915: a signature describes a whole recording")
+def test_part_of_a_used_recording_is_used(speech):
+    path = write_speech(speech.data / "a.wav", 0)
     speech.use_examples()
-    convert_recording(speech.data / "a.wav", "mp3").rename(speech.data / "b.mp3")
+    with wave.open(str(path)) as source, wave.open(str(path.with_stem("b")), "wb") as part:
+        part.setparams(source.getparams())
+        part.writeframes(source.readframes(source.getnframes() // 2))
     (speech.data / "b.txt").write_text("Ja")
     assert speech.count_unused() == 0
 

@@ -116,13 +116,15 @@ def test_workers_end_with_a_killed_parent(tmp_path, start_method):
 
 LOADING_PROGRAM = """
 import asyncio, click, multiprocessing, os, signal, sys, time
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from multiprocessing.connection import Connection
+from types import SimpleNamespace
+from mirelay.operator.threads import skip_unsafe_finalization
 from mirelay.cli.common import run_command
 
 def signal_group_and_sleep():
     os.killpg(0, signal.SIGTERM)
-    time.sleep(5)
+    time.sleep(30)
     print("The load completed.", flush=True)
 
 def signal_group_during_result():
@@ -139,10 +141,14 @@ def load_data():
         executor.submit(globals()[sys.argv[2]]).result()
 
 if __name__ == "__main__":
-    try:
-        run_command(asyncio.to_thread(load_data))
-    except click.exceptions.Exit as error:
-        sys.exit(error.exit_code)
+    from mirelay.contributor.worker import Worker
+
+    worker = SimpleNamespace(_executor=ThreadPoolExecutor(1))
+    with skip_unsafe_finalization():  # As in `mirelay`.
+        try:
+            run_command(Worker.run_computation(worker, load_data))
+        except click.exceptions.Exit as error:
+            sys.exit(error.exit_code)
 """
 
 
@@ -160,7 +166,6 @@ def test_stopped_command_exits_after_a_signal_during_a_result(tmp_path, start_me
     assert result.returncode == 128 + signal.SIGTERM
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F983: the exit awaits the load")
 @pytest.mark.parametrize("start_method", ["fork", "spawn"])
 def test_stopped_command_does_not_wait_for_an_executor(tmp_path, start_method):
     result = run_stopped_load(tmp_path, start_method, "signal_group_and_sleep")

@@ -1,8 +1,6 @@
 """A turn after a restart or an outage (F1917), and needless loads of its data (F981)."""
 
 import asyncio
-import os
-from types import SimpleNamespace
 from unittest.mock import AsyncMock, MagicMock
 
 import pytest
@@ -11,11 +9,9 @@ from mirelay.cli import sessions
 from mirelay.contributor.host import Contributor
 from mirelay.contributor.requirements import Limits
 from mirelay.contributor.submission import EncodedTurn, SelfCheckError
-from mirelay.contributor.trainer import Trainer
 from tests.contributor.network import run_network
 from tests.contributor.selection_workspace import pack_ids
 from tests.contributor.selection_workspace import workspace as workspace
-from tests.contributor.test_used_text import Contribution, UnidentifiedDataset
 from tests.tasks.photo_files import write_photos
 
 
@@ -58,19 +54,3 @@ async def test_exclusion_ends_the_retries_of_a_submission(workspace):
     with pytest.raises(SelfCheckError):
         await asyncio.wait_for(submission, 60)
     assert worker.client.submit_request.called
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F981: a lock file is a change")
-def test_lock_file_of_a_custom_loader_causes_no_reload(tmp_path, monkeypatch):
-    def load_dataset(path):
-        (path / "lock").touch()
-        (path / "lock").unlink()
-        return UnidentifiedDataset(path)
-
-    custom = Contribution(
-        "custom", SimpleNamespace(load_dataset=load_dataset), tmp_path, monkeypatch
-    )
-    (custom.data / "a.txt").write_text("First\nSecond")
-    os.utime(custom.data, (0, 0))
-    trainer = Trainer(custom.specification, None, custom.data)
-    assert trainer.data_stamps == trainer.read_data_stamps()

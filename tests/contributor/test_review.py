@@ -223,7 +223,6 @@ async def test_page_marks_a_photo_once_a_turn_has_used_it(tmp_path, page):
         await expect(marked).to_contain_text("cat/2.jpg", timeout=60_000)
 
 
-@pytest.mark.xfail(strict=True, raises=KeyError, reason="F1843: no decision removes a label")
 async def test_label_can_be_removed(tmp_path):
     write_photos(tmp_path / "data/Camera", [1])
     session = await start_session(tmp_path)
@@ -232,3 +231,24 @@ async def test_label_can_be_removed(tmp_path):
         session.apply_decision(Decision(labels={key: name}))
     await session.load_items()
     assert list(list_keys(session, "unlabelled")) == ["Camera/1.jpg"]
+
+
+async def test_page_removes_only_a_label_from_a_decision(tmp_path, page):
+    """F1843"""
+    write_photos(tmp_path / "data/Camera", [1])
+    write_photos(tmp_path / "data/cat", [2])
+    session = await start_session(tmp_path)
+    session.apply_decision(
+        Decision(labels=dict.fromkeys(list_keys(session, "unlabelled").values(), "dog"))
+    )
+    await session.load_items()
+    async with serve_review(session) as url:
+        await page.goto(url)
+        for name in ("Camera/1.jpg", "cat/2.jpg"):
+            await page.locator(".item", has_text=name).locator("input").check()
+            await page.locator("#remove-label").click()
+            await expect(page.locator("[data-view=unlabelled]")).to_have_text("Unlabelled 1")
+        await expect(page.locator("#refusals")).to_contain_text("cat/2.jpg has only its directory")
+    (tmp_path / "data/Camera/1.jpg").rename(tmp_path / "data/Camera/moved.jpg")
+    await session.load_items()
+    assert list(list_keys(session, "unlabelled")) == ["Camera/moved.jpg"]

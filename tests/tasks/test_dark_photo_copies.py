@@ -36,6 +36,14 @@ def test_dark_copies_of_removed_originals_are_recognized(directory):
     assert len(copies.find_copies(originals.read_signatures())) == PHOTO_COUNT
 
 
+def test_compressed_copies_at_15_percent_exposure_count_once(tmp_path):
+    for seed in range(PHOTO_COUNT):
+        image = create_image(seed, (400, 300)).point(lambda value: value * 0.15)
+        image.save(tmp_path / f"{seed}.jpg", quality=92)
+        image.resize((200, 150)).save(tmp_path / f"{seed}-copy.jpg", quality=35)
+    assert len(load_photos(tmp_path, OPTIONS, is_contributed=True)) == PHOTO_COUNT
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="F827: strong compression exceeds the limit"
 )

@@ -14,6 +14,7 @@ from mirelay.tasks.photos.model_code import generate_model_code
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.speech.audio import decode_audio
 from mirelay.tasks.task import TaskError
+from tests.support.known_bugs import expect_failure
 from tests.tasks.backbone_models import import_library, load_model, save_model
 from tests.tasks.photo_files import create_image
 from tests.tasks.sequence_models import (
@@ -82,6 +83,17 @@ def test_export_has_the_logits_of_the_network_for_each_file(tmp_path, library, o
         (expected,) = runner.map_batches(weights, [batch], runner.task.compute_logits)
         output = model(transform(load_photo(str(path)))[None])
         torch.testing.assert_close(getattr(output, "logits", output), expected, atol=1e-5, rtol=0)
+
+
+@expect_failure("F1832: the library clips 16-bit gray before any processor of the export runs")
+def test_export_of_a_jpeg_network_agrees_without_its_loader(tmp_path):
+    directory = save_model(tmp_path / "model", "transformers", "vit", class_count=3)
+    runner, weights, _ = load_inputs(directory, image_size=20, pixel_format="jpeg")
+    _, transform, _ = load_model(export_weights(runner, weights, tmp_path / "out"), "transformers")
+    path = str(write_photo_variants(tmp_path / "files") / "red/wide.png")
+    expected = runpy.run_path(str(tmp_path / "out/photo_loader.py"))["load_photo"](path)
+    actual = import_library("transformers").image_utils.load_image(path)
+    torch.testing.assert_close(transform(actual), transform(expected), atol=0.1, rtol=0)
 
 
 def test_photos_that_the_processor_misreads_are_listed(tmp_path):
@@ -174,6 +186,19 @@ def test_pipeline_and_model_run_give_the_trained_reply(
         assert apply_template(messages[:1], **arguments) == apply_template(
             messages[:1], chat_template=template, **arguments
         )
+
+
+def test_exported_prompt_has_the_trained_indentation_of_earlier_replies(tmp_path):
+    replies = ["    a", "\n\tb\n", "  c\n  d", "  e", " f\ng"]
+    records = [create_conversation(" Hi", reply, "More", "No") for reply in replies]
+    path = write_records(tmp_path / "training.jsonl", *records)
+    runner, weights = import_task("chat", save_chat_model(tmp_path / "model"), path)
+    export_path = export_weights(runner, weights, tmp_path / "export")
+    tokenizer = import_library("transformers").AutoTokenizer.from_pretrained(export_path)
+    (reader := runner.task.create_reader()).read_path(path)
+    for record, example in zip(records, reader.examples.values(), strict=True):
+        prompt = tokenizer.apply_chat_template(record["messages"][:3], add_generation_prompt=True)
+        assert example.tokens.tolist()[: len(prompt["input_ids"])] == prompt["input_ids"]
 
 
 def test_exported_whisper_writes_tokens_that_the_original_suppresses(tmp_path):

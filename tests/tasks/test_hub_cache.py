@@ -22,3 +22,17 @@ def test_cache_requires_a_listing(tmp_path, monkeypatch, reference):
         download_model(reference)
     write_tree_cache(str(repository), COMMIT, {"config.json": TreeCacheEntry(2, "b" * 40)})
     assert download_model(reference).revision == COMMIT
+
+
+def test_read_only_cache_is_compared_with_the_hub(tmp_path, monkeypatch):
+    """The library ignores that it cannot store the listing."""
+    (snapshot := tmp_path / COMMIT).mkdir()
+    (snapshot / "config.json").touch()
+    names = ["config.json", "README.md"]
+    monkeypatch.setattr("huggingface_hub.constants.HF_HUB_CACHE", str(tmp_path))
+    monkeypatch.setattr("huggingface_hub.snapshot_download", lambda *_, **__: snapshot)
+    monkeypatch.setattr("huggingface_hub.list_repo_files", lambda *_, **__: names)
+    assert download_model("owner/name").revision == COMMIT
+    names.append("chat_template.jinja")
+    with pytest.raises(TaskError, match="may lack files"):
+        download_model("owner/name")

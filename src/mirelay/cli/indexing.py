@@ -73,6 +73,14 @@ def index_with_progress(
     black_count = len(find_black_photos(index.cache).intersection(index.photo_hashes))
     if 2 * black_count > len(index.photo_hashes):  # Only a contributor's are skipped.
         raise TaskError(f"Most photos in {format_path(path)} are {SkipReason.BLACK}.")
+    hashes = find_black_photos(index.cache, is_unscaled=True)
+    if paths := [
+        p for p, key in zip(index.paths, index.photo_hashes, strict=True) if key in hashes
+    ]:
+        raise TaskError(
+            f"{len(paths):,} photos in {format_path(path)}, such as {format_path(paths[0])}, "
+            f"are {SkipReason.BLACK}. Otherwise remove them."
+        )
     if len(index.photo_hashes) < min_photo_count:
         raise TaskError(f"{lines[0]} A turn needs at least {min_photo_count}.")
 

@@ -2,9 +2,12 @@
 
 import asyncio
 from collections.abc import Coroutine, Iterable
+from concurrent.futures import Future
 from typing import Any
 
 from mirelay.protocol.types import T
+
+abandoned_futures: set[Future[Any]] = set()  # An exit after a stop signal need not await them.
 
 
 async def run_until_first_exit(*coroutines: Coroutine[Any, Any, T]) -> T:
@@ -34,3 +37,12 @@ async def run_concurrently(coroutines: Iterable[Coroutine[Any, Any, None]]) -> N
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
+
+
+async def await_abandonable_future(future: Future[T]) -> T:
+    try:
+        return await asyncio.wrap_future(future)
+    except asyncio.CancelledError:
+        abandoned_futures.add(future)
+        future.add_done_callback(abandoned_futures.discard)
+        raise

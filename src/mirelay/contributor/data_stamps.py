@@ -45,6 +45,14 @@ def read_data_stamps(task: TaskSpecification, data_path: Path) -> frozenset[int]
     return _read_stamps([data_path])
 
 
+def read_content_stamps(directory: Path) -> frozenset[int]:
+    """Return a custom task's stamps without those of directories and of empty files."""
+    paths = (
+        Path(parent, name) for parent, _, names in _walk_directories(directory) for name in names
+    )
+    return _read_stamps(paths, min_size_bytes=1)
+
+
 def list_data_files(task: TaskSpecification, directory: Path) -> list[PhotoFile]:
     """Return the files that a built-in task may read, under the active `DataSelection`."""
     class_names = msgspec.json.decode(task.options_json).get("class_names", ())
@@ -79,12 +87,12 @@ def has_example_stamps(task: TaskSpecification) -> bool:
     return task.name in _SCANNING_TASK_NAMES
 
 
-def _read_stamps(paths: Iterable[Path]) -> frozenset[int]:
+def _read_stamps(paths: Iterable[Path], min_size_bytes: int = 0) -> frozenset[int]:
     stamps = set()
     for path in paths:
         with contextlib.suppress(OSError):
-            status = path.stat()
-            stamps.add(hash((path, status.st_size, status.st_mtime_ns, status.st_ctime_ns)))
+            if (status := path.stat()).st_size >= min_size_bytes:
+                stamps.add(hash((path, status.st_size, status.st_mtime_ns, status.st_ctime_ns)))
     return frozenset(stamps)
 
 

@@ -99,7 +99,7 @@ def read_contents(task: TaskSpecification, root: Path, files: Sequence[PhotoFile
         read_photo = functools.partial(_read_photo, root, options)
         with ThreadPoolExecutor(min(get_core_count(), _MAX_THREAD_COUNT)) as executor:
             return Exclusion(b"", frozenset()).add_contents(*executor.map(read_photo, files))
-    ids, readable_files = set[bytes](), []
+    contents, readable_files = [], []
     if task.name in SEQUENCE_SUFFIXES:
         from mirelay.tasks.sequences.readers import create_reader  # It needs extras.
 
@@ -108,12 +108,14 @@ def read_contents(task: TaskSpecification, root: Path, files: Sequence[PhotoFile
         path = root / os.fsdecode(file.path)
         with suppress(OSError):
             if task.name in SEQUENCE_SUFFIXES:
-                ids |= reader.read_content_ids(path)
+                contents.append(reader.read_contents(path))
             elif path.suffix.lower() in TEXT_SUFFIXES:
                 with path.open("rb") as stream:
-                    ids |= list_passage_ids(stream.read(MAX_TEXT_BYTES))
+                    ids = list_passage_ids(stream.read(MAX_TEXT_BYTES))
+                contents.append(Exclusion(b"", frozenset(ids)))
             readable_files.append(file)
-    return Exclusion(b"", frozenset(ids), file_keys=frozenset(map(_get_file_key, readable_files)))
+    keys = frozenset(map(_get_file_key, readable_files))
+    return Exclusion(b"", frozenset(), file_keys=keys).add_contents(*contents)
 
 
 def read_photo_id(path: Path) -> bytes:
@@ -232,7 +234,8 @@ def _locate_labels(
             continue
         with suppress(OSError):
             photo_id = read_photo_id(root / os.fsdecode(path))
-            if name := names_by_id.get(photo_id) or names_by_stamp.get((path, stamp)):
+            # An empty name is a removed label.
+            if (name := names_by_id.get(photo_id, names_by_stamp.get((path, stamp)))) is not None:
                 new_labels[path] = Label(name, stamp, photo_id)
     return new_labels
 

@@ -26,7 +26,12 @@ from mirelay.contributor.pay_forecast import round_example_count
 from mirelay.contributor.privacy_terms import require_shown_guarantee
 from mirelay.contributor.selections import read_decision_stamps
 from mirelay.contributor.state import Device
-from mirelay.contributor.submission import EncodedTurn, load_encoded_turn, save_encoded_turn
+from mirelay.contributor.submission import (
+    EncodedTurn,
+    SelfCheckError,
+    load_encoded_turn,
+    save_encoded_turn,
+)
 from mirelay.contributor.tickets import agree_to_deposit, can_cover_deposit, join_queue
 from mirelay.contributor.turn_machine import StopMode
 from mirelay.contributor.work import TurnTerms, WorkOptions
@@ -386,7 +391,15 @@ class Contributor(Worker):
 
     async def _load_result(self, turn: Turn) -> EncodedTurn | None:
         path = self.device.directory.submission_path
-        return await asyncio.to_thread(load_encoded_turn, path, turn)
+        result = await asyncio.to_thread(load_encoded_turn, path, turn)
+        # Appended text changes an example's id, and the result has only the ids.
+        if result is not None and (await self.client.get_genesis()).task.name == "chat":
+            try:
+                await self.send_if_allowed(result.example_ids, lambda: asyncio.sleep(0))
+            except SelfCheckError:
+                _logger.warning("Training turn %d again, because DATA has changed.", turn.turn_id)
+                return None
+        return result
 
     async def _check_and_save(self, turn: Turn, result: EncodedTurn) -> EncodedTurn:
         def save_result() -> None:

@@ -14,6 +14,7 @@ from mirelay.contributor.copies import find_used_copies
 from mirelay.contributor.data_stamps import (
     StampedDataset,
     has_example_stamps,
+    read_content_stamps,
     read_data_stamps,
 )
 from mirelay.contributor.examples import ExampleOrder
@@ -123,6 +124,25 @@ class Trainer:
         self.dataset, self.data_stamps = dataset, data_stamps
         self._random_generator = np.random.default_rng(int(dataset.compute_fingerprint(), 16))
         self._order = ExampleOrder(list_example_ids(dataset), self._random_generator)
+
+    def absorb_lock_files(self) -> None:
+        """Keep the traces of a custom loader's own lock files from causing a load in each turn.
+
+        A file that existed only during the load leaves the same traces, so this compares the
+        dataset with that of another load.
+        """
+        if has_example_stamps(self._task) or not self._data_path.is_dir():
+            return
+        if self.read_data_stamps() == self.data_stamps:
+            return
+        if (content_stamps := read_content_stamps(self._data_path)) <= self.data_stamps:
+            fingerprint = self._read_dataset().compute_fingerprint()
+            stamps = self.read_data_stamps()
+            if (fingerprint, content_stamps) == (
+                self.dataset.compute_fingerprint(),
+                read_content_stamps(self._data_path),
+            ):
+                self.data_stamps = stamps
 
     def _read_dataset(self) -> Dataset:
         task = self.runner.task

@@ -15,7 +15,7 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from mirelay.client.concurrency import run_until_first_exit
+from mirelay.client.concurrency import await_abandonable_future, run_until_first_exit
 from mirelay.client.metric_files import MetricFiles
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.task_files import fetch_task
@@ -113,6 +113,8 @@ class Worker:
                 await retry_data_load(load_first_dataset, read_stamps, timeout_s)
                 await self.measure_practice_budget()
                 self.has_trainer = True
+            with contextlib.suppress(TaskError, OSError):  # The turn then loads it again.
+                await self.run_computation(self.trainer.absorb_lock_files)
 
     async def refresh_dataset(self, *, ignores_new_files: bool = False) -> None:
         """Load the dataset again if its files have changed. No session may be running."""
@@ -255,7 +257,7 @@ class Worker:
             ) from error
 
     async def run_computation(self, function: Callable[[], T]) -> T:
-        return await asyncio.wrap_future(self._executor.submit(function))
+        return await await_abandonable_future(self._executor.submit(function))
 
     async def _select_examples(self) -> None:
         """Its time grows with the dataset, so it runs only after the used examples changed."""

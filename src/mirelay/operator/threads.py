@@ -7,12 +7,15 @@ import os
 import sys
 import threading
 from collections.abc import Callable, Iterator
-from concurrent.futures import Future
+from concurrent.futures import Future, wait
 from contextlib import contextmanager, suppress
 
+from mirelay.client.concurrency import abandoned_futures
 from mirelay.protocol.types import T
 
 _UNWIND_TIMEOUT_S = 2.0
+
+_SIGNAL_EXIT_CODES = range(129, 160)
 
 _abandoned_threads: set[threading.Thread] = set()
 
@@ -31,6 +34,10 @@ def skip_unsafe_finalization() -> Iterator[None]:
                 stream.flush()
         os._exit(exit_code)
 
+    def exit_if_computing() -> None:
+        if wait(list(abandoned_futures), _UNWIND_TIMEOUT_S).not_done:
+            exit_process()
+
     previous_threads = set(_abandoned_threads)
     atexit.register(exit_process)  # It runs after the functions that the program registers.
     try:
@@ -38,6 +45,9 @@ def skip_unsafe_finalization() -> Iterator[None]:
     except SystemExit as error:
         if isinstance(error.code, int):
             exit_code = error.code
+        if exit_code in _SIGNAL_EXIT_CODES and abandoned_futures:
+            # Unlike `atexit`, it runs before the interpreter joins the threads of executors.
+            threading._register_atexit(exit_if_computing)  # type: ignore[attr-defined]
         raise
     finally:
         if _abandoned_threads <= previous_threads:

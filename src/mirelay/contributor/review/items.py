@@ -50,6 +50,8 @@ class Item(NamedTuple):
     is_skipped: bool = False
     """Such a record only gives its exclusion the current line number."""
     label: str = ""
+    has_own_label: bool = False
+    """From a decision, and not only from its directory."""
     stamp: str = ""
     text: str = ""
     media_type: str = ""
@@ -99,6 +101,7 @@ def _iterate_photos(root: Path, options: PhotoOptions, selection: DataSelection)
                 copy_paths=copy_paths,
                 albums=frozenset(map(get_parent_path, copy_paths)),
                 label=(class_names or [""])[label],
+                has_own_label=bool(selection.review.find_class_name(path, item.stamp)),
             )
         ambiguous_paths = {
             path for path, reason in index.skipped_paths if reason is SkipReason.AMBIGUOUS_CLASS

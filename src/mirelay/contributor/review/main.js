@@ -69,11 +69,12 @@ function renderControls() {
   getElement("filters").hidden = getElement("exclude").hidden = query.view === "excluded";
   getElement("restore").hidden = query.view !== "excluded";
   getElement("confirm").hidden = query.view !== "unlabelled";
+  getElement("remove-label").hidden = query.view !== "used";
   getElement("labelling").hidden = query.view === "excluded" || !class_names.length;
   getElement("exclude-album").hidden = query.album === null;
   const albumCount = latestPage.albums.find(([key]) => key === query.album)?.[2] ?? 0;
   getElement("exclude-album").textContent = `Exclude this album (${albumCount.toLocaleString("en")} in this view)`;
-  for (const id of ["exclude", "restore", "confirm", "apply-label"]) getElement(id).disabled = !selected.length;
+  for (const id of ["exclude", "restore", "confirm", "apply-label", "remove-label"]) getElement(id).disabled = !selected.length;
   getElement("previous").disabled = query.page === 0;
   getElement("next").disabled = query.page + 1 >= page_count;
   getElement("page").textContent = `Page ${query.page + 1} of ${page_count}`;
@@ -164,6 +165,11 @@ function sendLabels(getLabel, isConfirmation = false) {
   return result;
 }
 
+function removeLabels() {
+  const keys = listSelectedKeys();
+  return sendDecision({ labels: Object.fromEntries(keys.map((key) => [key, ""])) }, keys);
+}
+
 async function submitLabel(event) {
   event.preventDefault();
   const text = getElement("class-name").value.trim().toLowerCase();
@@ -204,6 +210,7 @@ const ACTIONS = {
   "exclude-album": () => sendDecision({ excluded_album: query.album }),
   restore: () => sendKeys("restored_keys"),
   confirm: () => sendLabels((item) => item.label, true),
+  "remove-label": removeLabels,
   previous: () => changeQuery({ page: query.page - 1 }),
   next: () => changeQuery({ page: query.page + 1 }),
 };

@@ -51,7 +51,7 @@ class Decision(Message, frozen=True):
     excluded_keys: frozenset[str] = frozenset()
     excluded_album: bytes = b""
     restored_keys: frozenset[str] = frozenset()
-    labels: dict[str, str] = msgspec.field(default_factory=dict)  # By key.
+    labels: dict[str, str] = msgspec.field(default_factory=dict)  # By key. "" removes one.
     is_confirmation: bool = False  # `labels` are suggestions, which replace no label.
 
 
@@ -153,7 +153,7 @@ class ReviewSession:
 
     def apply_decision(self, decision: Decision) -> None:
         """Raise `KeyError`, and change nothing, if it names an unknown item or class."""
-        if unknown_names := set(decision.labels.values()).difference(self._class_names):
+        if unknown_names := set(decision.labels.values()).difference(self._class_names, [""]):
             raise KeyError(min(unknown_names))
         items, labels = dict(self.items), dict[bytes, Label]()
         for key, name in decision.labels.items():
@@ -161,7 +161,13 @@ class ReviewSession:
                 raise DecisionError(
                     f"{_decode_path(items[key].path)} already has the label {items[key].label}."
                 )
-            items[key] = item = items[key]._replace(label=name, is_used=True)
+            if not (name or items[key].has_own_label):
+                raise DecisionError(
+                    f"{_decode_path(items[key].path)} has only its directory's class."
+                )
+            items[key] = item = items[key]._replace(
+                label=name, is_used=bool(name), has_own_label=bool(name)
+            )
             for file in self._stat_files([item.path, *item.copy_paths]):
                 photo_id = read_photo_id(self._root / os.fsdecode(file.path))
                 labels[file.path] = create_label(name, file.stamp, photo_id)
@@ -183,7 +189,7 @@ class ReviewSession:
 
     def _create_exclusion(self, item: Item) -> Exclusion:
         exclusion = Exclusion(item.path, item.ids)
-        if item.media_type != "image/jpeg":
+        if not item.media_type:
             return exclusion
         files = self._stat_files([item.path])
         if not (files or item.ids):

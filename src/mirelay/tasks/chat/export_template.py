@@ -17,7 +17,13 @@ _WRAPPER = """\
 {%- for message in messages -%}
     {%- set key = trained.role + ' ' + message.role -%}
     {%- if key in trained.separators and message.content is string and not message.tool_calls -%}
-        {%- set trained.text = trained.text + trained.separators[key] + message.content | trim -%}
+        {%- set text = message.content | trim -%}
+        {%- set indentation = message.content.partition(text or ' ')[0].split('\\n')[-1] -%}
+        {%- if message.role == 'assistant' and ('\\t' in indentation
+            or indentation | length >= (2 if '\\n' in text else 4)) -%}
+            {%- set text = indentation + text -%}
+        {%- endif -%}
+        {%- set trained.text = trained.text + trained.separators[key] + text -%}
     {%- else -%}
         {%- set trained.applies = false -%}
     {%- endif -%}

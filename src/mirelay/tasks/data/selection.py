@@ -26,7 +26,7 @@ def compute_content_id(kind: bytes, content: bytes) -> bytes:
 class Exclusion(msgspec.Struct, frozen=True):
     path: bytes
     ids: frozenset[bytes]  # Of its content, which stays excluded under any other path.
-    signatures: frozenset[bytes] = frozenset()  # Of its photos. They match re-encoded copies.
+    signatures: frozenset[bytes] = frozenset()  # They match re-encoded photos and recordings.
     file_keys: frozenset[bytes] = frozenset()  # Of the files whose content is already recorded.
 
     def add_contents(self, *others: "Exclusion") -> "Exclusion":

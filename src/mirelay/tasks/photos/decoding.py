@@ -80,7 +80,9 @@ class SkipReason(enum.StrEnum):
         "processor misreads; save it as an opaque 8-bit file, or create the network with "
         'task_options.pixel_format="jpeg"'
     )
-    BLACK = "almost black; if it is a 16-bit file with 10-bit values, scale them to all 16 bits"
+    BLACK = (
+        "almost black; if it is a 16-bit file with 10-bit or 12-bit values, scale them to 16 bits"
+    )
     UNREADABLE = "unreadable"
     NO_HEIC_DECODER = "HEIC, which needs `pip install pillow-heif`"
     CACHE_FULL = "beyond the size limit of the index"
@@ -127,6 +129,13 @@ def create_thumbnail(path: Path, size: int, pixel_format: str = "jpeg") -> bytes
         # Only the operating system sets errno. Its failure may be temporary.
         is_system_error = isinstance(error, OSError) and error.errno is not None
         return SkipReason.UNREADABLE if is_system_error else SkipReason.DAMAGED
+
+
+def has_16_bit_samples(path: Path) -> bool:
+    """Pillow reduces 16-bit colors to the mode RGB, so only the decoder's raw mode shows them."""
+    with contextlib.suppress(*DECODER_ERRORS), Image.open(path, formats=["PNG", "TIFF"]) as image:
+        return any(";16" in str(tile.args) for tile in image.tile)
+    return False
 
 
 def decode_thumbnail(thumbnail: bytes) -> Pixels:

@@ -24,7 +24,13 @@ from mirelay.tasks.photos.cache import (
     is_damage_error,
     remove_cache,
 )
-from mirelay.tasks.photos.decoding import Pixels, SkipReason, create_thumbnail, decode_thumbnail
+from mirelay.tasks.photos.decoding import (
+    Pixels,
+    SkipReason,
+    create_thumbnail,
+    decode_thumbnail,
+    has_16_bit_samples,
+)
 from mirelay.tasks.photos.identity import compute_content_hash
 from mirelay.tasks.photos.options import PhotoOptions
 from mirelay.tasks.photos.pixels import DECODER_ERRORS
@@ -34,9 +40,9 @@ from mirelay.tasks.task import TaskError
 from mirelay.weights.parallel import get_core_count
 
 MAX_CACHE_BYTES = 2 << 30
-_LOSSLESS_SIZE_RATIO = 4  # Scales that limit for PNG thumbnails.
 
-_MAX_BLACK_LEVEL = 5  # 10 bits reach 3, and JPEG adds its error.
+# The 8-bit levels of 10 and 12 bits out of 16 reach 3 and 15, and JPEG adds its error.
+_MAX_BLACK_LEVEL, _MAX_12_BIT_LEVEL = 5, 18
 _MAX_THREAD_COUNT = 8
 _FILES_PER_COMMIT = 128  # An interruption loses at most this many files.
 
@@ -111,9 +117,7 @@ def update_index(
         if checks_pages:
             cache.check_pages()
         cache.verify_checksums()
-        # The index may be too small for all files. A ledger commits to the operator's selection.
-        files = _interleave_classes(scan.files) if is_contributed else scan.files
-        new_files = _remove_outdated_records(cache, files)
+        new_files = _remove_outdated_records(cache, _interleave_classes(scan.files))
         _decode_files(cache, directory, new_files, image_size, pixel_format, on_progress)
         cache.add_missing_signatures(_convert_thumbnail)
         _remove_excluded_copies(cache)
@@ -137,20 +141,33 @@ def update_index(
         raise TaskError(f"cannot write the photo index {cache_path}: {error}") from error
 
 
-def find_black_photos(cache: ThumbnailCache) -> set[bytes]:
-    """Return the hashes of the thumbnails that have only the levels of 10 bits out of 16."""
+def find_black_photos(cache: ThumbnailCache, *, is_unscaled: bool = False) -> set[bytes]:
+    """Return the hashes of the almost black thumbnails, or with `is_unscaled` of 16-bit files only.
+
+    A file does not state whether its values have 10, 12 or 16 bits, so they cannot be scaled.
+    """
     signatures = cache.read_signatures()
     cells = np.frombuffer(b"".join(signatures.values()), np.uint8).reshape(-1, SIGNATURE_BYTES)
-    return {
-        photo_hash
-        for photo_hash in itertools.compress(signatures, cells.max(axis=1) <= _MAX_BLACK_LEVEL)
-        if _decode_cached_thumbnail(cache.read_thumbnail(photo_hash)).max() <= _MAX_BLACK_LEVEL
+    levels = {
+        photo_hash: _decode_cached_thumbnail(cache.read_thumbnail(photo_hash)).max()
+        for photo_hash in itertools.compress(signatures, cells.max(axis=1) <= _MAX_12_BIT_LEVEL)
     }
+    hashes = {key for key, level in levels.items() if level <= _MAX_BLACK_LEVEL and not is_unscaled}
+    for path, (_, result, _) in cache.read_records().items() if levels else ():
+        if (
+            isinstance(result, bytes)
+            and levels.get(result, 255) <= _MAX_12_BIT_LEVEL
+            and has_16_bit_samples(cache.directory / os.fsdecode(path))
+        ):
+            hashes.add(result)
+    return hashes
 
 
 def _interleave_classes(files: Sequence[PhotoFile]) -> list[PhotoFile]:
+    """The index may be too small for all files. It then has a random sample of each class."""
     counters = defaultdict[int, Iterator[int]](itertools.count)
-    return sorted(files, key=lambda file: next(counters[file.label]))
+    shuffled = sorted(files, key=lambda file: blake3(file.path).digest())
+    return sorted(shuffled, key=lambda file: next(counters[file.label]))
 
 
 def _convert_thumbnail(thumbnail: bytes) -> bytes:
@@ -221,12 +238,11 @@ def _decode_files(
     decode_file = functools.partial(
         _decode_file, directory, image_size, pixel_format, old_records, get_active_review()
     )
-    max_bytes = MAX_CACHE_BYTES * (1 if pixel_format == "jpeg" else _LOSSLESS_SIZE_RATIO)
     # Pillow releases the interpreter lock while it decodes and resizes.
     executor = ThreadPoolExecutor(min(get_core_count(), _MAX_THREAD_COUNT), "photo-index")
     try:
         for start in range(0, len(files), _FILES_PER_COMMIT):
-            if cache.get_size_bytes() >= max_bytes and files[start].path not in old_records:
+            if cache.get_size_bytes() >= MAX_CACHE_BYTES and files[start].path not in old_records:
                 break
             batch = files[start : start + _FILES_PER_COMMIT]
             records, thumbnails = {}, {}

@@ -18,6 +18,9 @@ _MAX_CONTRAST_SHARE = 0.12  # Distinct photos with little contrast differ little
 # JPEG's rounding does not shrink with the contrast. A ledger commits to the operator's selection of
 # photos, so this applies only to a contributor's.
 _MIN_CONTRIBUTED_RMS_LIMIT = 1.0
+# Strong compression shifts the colors and the mean of a dark photo, but keeps its pattern of luma.
+_LUMA_WEIGHTS = np.array([0.299, 0.587, 0.114])
+_MAX_LUMA_CONTRAST_SHARE = 0.3
 
 
 def compute_signature(pixels: Pixels) -> bytes:
@@ -67,8 +70,14 @@ def find_originals(
         if len(candidates):
             limit = min(_MAX_RMS_DIFFERENCE, _MAX_CONTRAST_SHARE * cells[index].std(axis=0).mean())
             limit = max(limit, _MIN_CONTRIBUTED_RMS_LIMIT) if is_contributed else limit
-            errors = np.abs(cells[candidates, None].astype(np.int32) - variants[index])
-            is_copy = np.square(errors).mean(axis=(2, 3)) <= limit**2
-            is_copy &= errors.max(axis=(2, 3)) <= _MAX_CELL_DIFFERENCE
+            errors = cells[candidates, None].astype(np.int32) - variants[index]
+            is_copy = (square_errors := np.square(errors).mean(axis=(2, 3))) <= limit**2
+            if is_contributed and (is_close := square_errors <= _MAX_RMS_DIFFERENCE**2).any():
+                luma_limit = min(
+                    _MAX_LUMA_CONTRAST_SHARE * (cells[index] @ _LUMA_WEIGHTS).std(),
+                    _MIN_CONTRIBUTED_RMS_LIMIT,
+                )
+                is_copy |= is_close & ((errors @ _LUMA_WEIGHTS).std(axis=2) < round(luma_limit, 6))
+            is_copy &= np.abs(errors).max(axis=(2, 3)) <= _MAX_CELL_DIFFERENCE
             originals[candidates[is_copy.any(axis=1)]] = index
     return list(map(int, originals))

@@ -1,7 +1,8 @@
 """Locates the operator's pretrained model. Importing this module does not import torch."""
 
+from contextlib import suppress
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from mirelay.tasks.pretrained.errors import report_library_errors
 from mirelay.tasks.pretrained.extras import import_extra
@@ -29,12 +30,21 @@ def download_model(reference: str) -> ModelSource:
     with report_library_errors(f"Cannot download pretrained_model={reference!r}"):
         path = hub.snapshot_download(name, revision=revision or None, allow_patterns=_FILE_PATTERNS)
         # While the hub fails, that returns the cache, and checks it only against a cached listing.
-        try:
-            hub.get_cached_repo_tree(name, revision=Path(path).name)
-        except hub.errors.CachedRepoTreeNotFoundError as error:
+        if not _is_complete(hub, name, Path(path)):
             raise TaskError(
                 f"Cannot get the list of files of pretrained_model={reference!r} from the hub, so "
                 f"its cache {path} may lack files, such as the chat template. Try again when the "
                 "hub is reachable, or give a complete model directory as checkpoint."
-            ) from error
+            )
     return ModelSource(Path(path), name, Path(path).name)
+
+
+def _is_complete(hub: Any, name: str, path: Path) -> bool:
+    with suppress(hub.errors.CachedRepoTreeNotFoundError):
+        hub.get_cached_repo_tree(name, revision=path.name)
+        return True
+    with suppress(Exception):  # A read-only cache stores no listing. Any error can be an outage.
+        names = hub.list_repo_files(name, revision=path.name)
+        names = hub.utils.filter_repo_objects(names, allow_patterns=_FILE_PATTERNS)
+        return all((path / item).exists() for item in names)
+    return False

@@ -1,17 +1,15 @@
 """Recognizes the examples of `chat` and `speech` that repeat used ones (journal/used-text.md)."""
 
-import os
 from collections import Counter
 from collections.abc import Callable, Sequence
 from itertools import compress, pairwise
-from pathlib import PurePath
 
 import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from mirelay.tasks.sequences.examples import Example, ExampleReader, FileExample
-from mirelay.tasks.sequences.name_ids import compute_name_ids
+from mirelay.tasks.sequences.examples import Example, ExampleReader
+from mirelay.tasks.sequences.recordings import RecordingComparison, compute_recording_signature
 from mirelay.tasks.task import Indices
 from mirelay.tasks.text.passages import (
     DUPLICATE_REASON,
@@ -29,10 +27,9 @@ _WINDOW_LENGTH = 64  # A shorter reply or passage can recur by chance.
 class SequenceComparison:
     """A `ComparableDataset` of `examples`, which are in the order of their files.
 
-    A recording repeats one with the same audio, or whose name, length and transcript it has in
-    another format. A conversation repeats one that it continues, or whose long reply it has.
-    Plain text repeats any example that it overlaps. A greeting, closing reply or footer that many
-    different examples share is ignored.
+    A conversation repeats one that it continues, or whose long reply it has. Plain text repeats
+    any example that it overlaps. A greeting, closing reply or footer that many different examples
+    share is ignored.
     """
 
     def __init__(
@@ -53,12 +50,6 @@ class SequenceComparison:
             contexts.update(own_contexts)
             continued_hashes += prefix_hashes
             searched_hashes = own_hashes + prefix_hashes
-            if isinstance(example, FileExample) and len(example.samples):
-                text = normalize_passage(self._decode_text(example.tokens))
-                path = PurePath(os.fsdecode(example.path))
-                own_id, other_ids = compute_name_ids(path, len(example.samples), text)
-                own_hashes.append(int.from_bytes(own_id, "little"))
-                searched_hashes += (int.from_bytes(item, "little") for item in other_ids)
             self._hashes[indices[position]] = np.resize(np.array(own_hashes, "u8"), _HASH_COUNT)
             part_hashes += searched_hashes
             part_indices += [indices[position]] * len(searched_hashes)
@@ -96,8 +87,6 @@ class SequenceComparison:
         The third list pairs each of them with the hash of its context: a reply with the prefix that
         it ends, and a prefix with the next one.
         """
-        if len(example.samples):
-            return [_hash_bytes(example.samples.tobytes())], [], []
         edges = np.flatnonzero(np.diff(example.is_target, prepend=False, append=False))
         spans = edges.reshape(-1, 2)
         prefixes = [_hash_bytes(example.tokens[:stop].tobytes()) for _, stop in spans]
@@ -115,16 +104,27 @@ class SequenceComparison:
         return self._decode(tokens.tolist()).replace("\ufffd", "").encode()
 
 
+def compare_examples(
+    examples: Sequence[Example], indices: Indices, decode: Callable[[list[int]], str]
+) -> SequenceComparison | RecordingComparison:
+    if not any(len(item.samples) for item in examples):
+        return SequenceComparison(examples, indices, decode)
+    signatures = [
+        compute_recording_signature(item.samples, getattr(item, "path", b"")) for item in examples
+    ]
+    return RecordingComparison(signatures, indices)
+
+
 def skip_duplicates(reader: ExampleReader) -> None:
     """Leave `reader` with the examples that a contributor's turns can use."""
     if digests := list(reader.examples):
         examples, indices = list(reader.examples.values()), np.arange(len(digests))
-        duplicates = SequenceComparison(examples, indices, reader.decode_tokens).find_duplicates()
+        duplicates = compare_examples(examples, indices, reader.decode_tokens).find_duplicates()
         reader.skip_examples([digests[index] for index in duplicates], DUPLICATE_REASON)
 
 
 def _is_plain_text(example: Example) -> bool:
-    return not len(example.samples) and bool(example.is_target[1:].all())
+    return bool(example.is_target[1:].all())
 
 
 def _hash_bytes(content: bytes) -> int:

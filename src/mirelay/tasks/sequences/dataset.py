@@ -12,8 +12,9 @@ from blake3 import blake3
 from torch.nn.utils.rnn import pad_sequence
 
 from mirelay.tasks.data.packs import read_pack_tensors
-from mirelay.tasks.sequences.comparison import SequenceComparison
+from mirelay.tasks.sequences.comparison import SequenceComparison, compare_examples
 from mirelay.tasks.sequences.examples import Example, FileExample
+from mirelay.tasks.sequences.recordings import RecordingComparison
 from mirelay.tasks.task import Batch, ExampleIds, Indices
 
 _PACK_METADATA = {"mirelay_sequences_format_version": "1"}
@@ -59,9 +60,9 @@ class SequenceDataset:
     def get_example_aliases(self) -> tuple[ExampleIds, ExampleIds]:
         return self._aliases[:, 0], self._aliases[:, 1]
 
-    def create_comparison(self) -> SequenceComparison:
+    def create_comparison(self) -> SequenceComparison | RecordingComparison:
         examples = [self._examples[index] for index in self._file_order]
-        return SequenceComparison(examples, self._file_order, self._decode)
+        return compare_examples(examples, self._file_order, self._decode)
 
     def continues_examples(self, earlier: "SequenceDataset", ids: ExampleIds) -> bool:
         """Return whether each of `ids` is in `earlier`, and begins an example of this dataset."""

@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from mirelay.tasks.data.selection import (
     EXAMPLE_ID_BYTES,
     DataSelection,
+    Exclusion,
     active_selection,
     compute_content_id,
     get_active_review,
@@ -93,13 +94,13 @@ class ExampleReader(ABC):
             self._skip_item(paths.pop(), reason)
         self._read_files(paths)
 
-    def read_content_ids(self, path: Path) -> set[bytes]:
-        """Return the ids that exclude the content of one file. This discards all examples."""
+    def read_contents(self, path: Path) -> Exclusion:
+        """Return what excludes the content of one file. This discards all examples."""
         self._root, self._byte_count = path.parent, 0
         self.examples.clear()
         self.content_ids.clear()
         self._read_files([path] if path.suffix.lower() in self.suffixes else [])
-        return set[bytes]().union(*self.content_ids.values())
+        return Exclusion(b"", frozenset[bytes]().union(*self.content_ids.values()))
 
     def skip_examples(self, digests: Iterable[bytes], reason: str) -> None:
         """Remove and list examples that `read_path` has added."""

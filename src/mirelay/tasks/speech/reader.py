@@ -1,5 +1,6 @@
 """Pairs recordings with their transcripts. Importing this module does not import torch."""
 
+import functools
 import os
 import unicodedata
 from collections import defaultdict
@@ -8,12 +9,16 @@ from pathlib import Path
 
 import numpy as np
 
-from mirelay.tasks.data.selection import compute_content_id, get_active_review
+from mirelay.tasks.data.selection import Exclusion, compute_content_id, get_active_review
 from mirelay.tasks.photos.decoding import SkipReason
 from mirelay.tasks.pretrained.extras import require_extras
 from mirelay.tasks.sequences.examples import Example, ExampleReader, UnusableError, read_text
-from mirelay.tasks.sequences.name_ids import compute_name_ids
 from mirelay.tasks.sequences.options import AUDIO_SUFFIXES, SEQUENCE_SUFFIXES, SpeechOptions
+from mirelay.tasks.sequences.recordings import (
+    LOOSE_DISTANCE,
+    RecordingComparison,
+    compute_recording_signature,
+)
 from mirelay.tasks.speech.audio import SAMPLE_RATE, decode_audio
 from mirelay.tasks.speech.tables import Segment, iterate_table_rows, parse_row
 from mirelay.tasks.task import TaskError
@@ -40,14 +45,17 @@ class SpeechReader(ExampleReader):
             raise TaskError(f"{path} is a file; expected a directory of recordings and transcripts")
         super().read_path(path.absolute())
 
-    def read_content_ids(self, path: Path) -> set[bytes]:
-        """A recording's transcript may be anywhere, so it is no part of these ids."""
+    def read_contents(self, path: Path) -> Exclusion:
+        """A recording's transcript may be anywhere, so it is no part of the result."""
         if path.suffix.lower() in AUDIO_SUFFIXES:
             with suppress(UnusableError):
                 samples = decode_audio(path, self._options.max_seconds)
-                name_id = compute_name_ids(path, len(samples)).own_id
-                return {compute_content_id(b"samples", samples.tobytes()), name_id}
-        return set()
+                return Exclusion(
+                    b"",
+                    frozenset([compute_content_id(b"samples", samples.tobytes())]),
+                    frozenset([compute_recording_signature(samples, bytes(path))]),
+                )
+        return Exclusion(b"", frozenset())
 
     def _read_files(self, paths: list[Path]) -> None:
         """A row can name only one of `paths`, so it reaches no excluded or outside file."""
@@ -109,10 +117,10 @@ class SpeechReader(ExampleReader):
             raise UnusableError(f"its transcript exceeds the model's {options.max_length} tokens")
         is_target = np.arange(len(tokens)) >= len(options.prompt_token_ids)
         samples = decode_audio(path, options.max_seconds)
-        own_id, conversion_ids = compute_name_ids(path, len(samples))
-        self.content_ids[self._get_location()].add(own_id)
-        if not get_active_review().excluded_ids.isdisjoint(conversion_ids):
-            raise UnusableError(SkipReason.REVIEWED)
+        if excluded := get_active_review().excluded_signatures:
+            signature = compute_recording_signature(samples, bytes(path))
+            if len(_compare_recordings(excluded).find_copies(signature, LOOSE_DISTANCE)):
+                raise UnusableError(SkipReason.REVIEWED)
         name, duration_s = (_normalize_path(path.with_suffix("")), text), len(samples) / SAMPLE_RATE
         if is_format_at_least(TextFormat.PROSE):
             if name in self._added_names:
@@ -124,6 +132,11 @@ class SpeechReader(ExampleReader):
         self._added_names.add(name)
         if not self._add_example(Example(tokens, is_target, samples)):
             raise UnusableError("a copy of another recording")
+
+
+@functools.lru_cache(maxsize=1)
+def _compare_recordings(signatures: frozenset[bytes]) -> RecordingComparison:
+    return RecordingComparison(list(signatures))
 
 
 def _get_format_order(path: Path) -> tuple[Path, int]:
