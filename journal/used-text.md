@@ -8,7 +8,7 @@ Boundaries from a rolling hash would have changed every id and every hash of sec
 |---|---|---|
 | Plain text | The hashes of 2 to 8 windows, of 32 bytes in `next-byte` and 64 in `chat` | It overlaps one of those windows |
 | Conversation | The hash of all tokens, and of up to 7 replies of at least 64 bytes | It starts with those tokens, or has such a reply |
-| Recording | The hash of the samples | It has the same samples |
+| Recording | The hash of the samples, and [8 spectra](bugs/F1915-converted-recording.md) | It has the same samples, or almost the same spectra |
 | Custom text task without ids | The hash of its batch | It is equal |
 
 Windows ignore ASCII's spaces, punctuation and case, so wrapping or quoting changes nothing. The signatures use the photos' file, so an undone turn releases its text.

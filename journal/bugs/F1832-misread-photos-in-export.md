@@ -16,3 +16,6 @@ Selecting `jpeg` automatically for 16-bit data would leave the stock pipeline si
 **Cost.** A new task option, which release 0.4.0 refuses. With `jpeg`, the stock pipeline on a path still differs; the model card and the manual name `load_photo`.
 
 **Test.** `tasks/test_export_agreement.py`, with nine kinds of file in both libraries.
+
+**Still open, and no fix is possible.** For a `jpeg` network, `pipeline` clips a 16-bit file to white before any file of the export is consulted, and other pixels would change the network's hashes.
+`test_export_of_a_jpeg_network_agrees_without_its_loader` is expected to fail. A preset has no stock processor, so `load_photo` is its only way to read a file.

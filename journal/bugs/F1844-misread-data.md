@@ -10,8 +10,9 @@
 | `"label": false` | The undesirable reply was trained. | Skipped and listed. |
 | A row's `offset`, `duration`, `start` or `end` | 3 s were trained for a segment of 0.5 s. | Skipped and listed, if it omits over 0.25 s. |
 | An MP3 with trailing zeros | 20 of 20 were skipped as damaged. | Up to 8 KiB of one repeated byte are removed. |
-| 10-bit values in 16-bit photos | 34 of 300 were used, all black. | A contributor's are skipped and listed. `network init` refuses a dataset that mostly has those. |
-| More photos than the index holds | The last classes by name had none. | A contributor's classes are indexed in turn. |
+| 10-bit or 12-bit values in 16-bit photos | 34 of 300 with 10 bits were used, all black. 12 bits kept 16 dark levels. | A contributor's are skipped and listed. `network init` refuses a dataset with one, and names it. |
+| More photos than the index holds | The last classes by name had none. | The classes are indexed in turn, each in a random order, also for an operator. |
+| Lossless thumbnails | The fix of F1832 let them take 8 GiB, against promise K9. | The limit is 2 GiB again, which holds about 23,000 of 93 kB. |
 
 **Compatibility.** The rules apply from `TextFormat.PROSE`, so committed secret data keeps its hash. A record that 0.4.0 read differently has its earlier id as an alias,
 and stays used or excluded.
@@ -20,9 +21,9 @@ and stays used or excluded.
 
 **Rejected.** Cutting a segment out would be a new format, with several examples for each file.
 
-**Still open.** 12-bit values in a 16-bit file keep 16 levels. Scaling them needs a new `pixel_format`: an existing network was trained and scored on the dark pixels, 0.4.0 refuses
-an unknown format, and one photo's maximum does not tell its depth. `test_photo_with_12_bit_values_keeps_its_contrast` is expected to fail.
-An index that is already full keeps its classes until it is deleted, and an operator's is still filled in the order of paths, because a ledger commits to that selection.
+Scaling 10 or 12 bits was rejected too. Such a file declares 16 bits, so it equals a dark 16-bit photo, and no reader can tell which its owner means. Each viewer shows it dark.
+
+**Limits.** An index that is already full keeps its photos until it is deleted. A network whose own data has 12-bit values needs `rotate-secret` with scaled photos, because upgraded contributors skip the others.
 
 **Cost.** Each conversation is parsed twice. That time was not measured.
 

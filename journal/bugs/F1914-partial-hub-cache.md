@@ -6,7 +6,8 @@
 
 **Cause.** `snapshot_download` then returns the cache. It checks that against the repository's listing only if it has cached one, which downloads of single files do not.
 
-**Fix.** `download_model` requires that listing, so any missing file is an error.
+**Fix.** `download_model` requires that listing, so any missing file is an error. A read-only cache cannot store it, which made `init` fail beside a working hub,
+so the hub is then asked directly.
 
 **Cost.** Without the hub, `pretrained_model` needs a cache from an earlier `init` or `hf download`. Another complete directory works as `checkpoint`.
 The extra `timm` now requires huggingface-hub 2.4, as `transformers` did.

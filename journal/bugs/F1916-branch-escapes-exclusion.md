@@ -5,10 +5,8 @@
 **Cause.** A conversation matched only if it continued or began an excluded one. A text file matched only by its exact content, or for `chat` by its first lines.
 
 **Fix.** A conversation also matches if it shares the messages up to the user's 32nd character, or the 256th of all. A greeting is shorter.
-For a text file, an exclusion stores the 64 lowest hashes of its windows of 32 letters and digits. A file with half of them is skipped, so wrapping, reordering and insertions hide nothing.
+For a text file, an exclusion stores [hashes of its windows](F1937-shorter-copy-of-excluded-text.md) of 32 letters and digits, so wrapping, reordering and insertions hide nothing.
 These three limits were chosen by argument.
-
-**Rejected.** Storing every passage would also cover short excerpts, but grows with the excluded text.
 
 **Cost.** Excluding one conversation excludes all that start with the same long prompt, and they are listed ([F1979](F1979-saved-prompt-excludes-all.md) limits that). With any exclusion, each load hashes all text files once more.
 

@@ -7,7 +7,9 @@ used them.
 
 **Cause.** A file that has half of the excluded samples counts as a copy, and the footer supplied them.
 
-**Open.** No fix was tried. It needs the windows that many files of DATA share, so a second pass over all text. The fix of F1916 stays, because the
-bug before it published excluded text.
+**Fix.** All files of DATA are compared at once. A window is boilerplate if more than 4 files have it whose other text differs and is the larger part. A file with over 4,096 excluded letters
+does not count, and the backups of a growing file count once. So many copies of an excluded file never release it. These limits were chosen by argument.
 
-**Test.** An expected failure in `tests/contributor/test_edited_copies.py`.
+**Cost.** A short excluded passage that was pasted into 5 different longer files counts as boilerplate there. With an exclusion, `chat` reads its files twice.
+
+**Tests.** `test_exclusion_of_a_short_note_spares_files_with_its_footer` and `test_many_copies_of_an_excluded_file_are_no_boilerplate` in `tests/contributor/test_edited_copies.py`.

@@ -6,10 +6,13 @@
 
 **Cause.** The test measured only how much of the excluded file a candidate has.
 
-**Fix.** A file whose own 8 lowest hashes are all excluded is skipped too. That number was chosen by argument.
+**Fix.** An exclusion stores one window of 32 letters and digits from each 64, at least 64 for a file and at most 16,384. A file is skipped if it has 32 of them, or one in half of its own runs of 64.
+So an excerpt of 96 letters is found.
 
-**Limit.** An excerpt of under about an eighth of the file still passes, because only 64 samples are stored.
+**What failed.** The first fix kept the 64 lowest hashes, and missed an excerpt of under an eighth of the file.
 
-**Cost.** None.
+**Limit.** Above a million letters, the windows are further apart, and an excerpt must be longer in proportion. A quotation of under 2,000 letters in a file that is mostly other text is not found.
 
-**Test.** `test_exclusion_covers_an_earlier_and_shorter_copy` in `tests/contributor/test_edited_copies.py`.
+**Cost.** The state directory grows by up to a fifth of the excluded text, and 250 kB for one file.
+
+**Tests.** `test_exclusion_covers_an_earlier_and_shorter_copy` and `test_exclusion_covers_short_excerpts` in `tests/contributor/test_edited_copies.py`.

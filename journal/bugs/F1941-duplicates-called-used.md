@@ -6,6 +6,8 @@
 
 **Cause.** Duplicates are found with the used examples, after the reader has listed what it skips.
 
-**Open.** The error now says that copies count as used. The page and the list are unchanged. Nothing is published that they do not show.
+**Fix.** The page and the list of `check` and `contribute` run the turn's search for duplicates, and leave out and list what it finds. `next-byte` lists each file with a repeated passage of 64 bytes.
 
-**Test.** An expected failure in `tests/contributor/test_edited_copies.py`.
+**Cost.** One more search at each start, and at each reload of the page.
+
+**Tests.** The last two of `tests/contributor/test_edited_copies.py`.

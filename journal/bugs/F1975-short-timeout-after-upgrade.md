@@ -5,7 +5,7 @@
 **How it shows.** If 0.4.0 calibrated a turn of far fewer than 100 examples, their steps exceed `turn_timeout_ms`. An upgraded contributor then keeps its ticket
 and takes no turn, until the operator raises the timeout or runs `network activate-rules`. Contributors of 0.4.0 continue.
 
-**Why it is open.** The timeout is in the ledger, and only the operator can change it. These options were argued, and none was built:
+**Why it is open.** The timeout is in the ledger, and only the operator can change it. The 100 examples take longer than it allows, so no client can meet both promises. These options were argued, and none was built:
 
 | Option | Fault |
 |---|---|

@@ -10,7 +10,7 @@
 Otherwise most confirmed directories must directly contain files, since they were confirmed for those.
 
 **Still open.** Without that cache, as for text or after a deletion, an unrelated directory with files in the same subdirectories looks exactly like a renamed one. It inherits the
-confirmations, because the other error would publish unconfirmed files. One `mirelay check` of either directory on a terminal ends that.
+confirmations, because the other error would publish unconfirmed files. No rule can separate the two, because the state directory and DATA have the same bytes in both. A lost directory of this release [behaves alike](F1977-renamed-and-replaced-data.md). One `mirelay check` of either directory on a terminal ends that.
 Such a record's exclusions deliberately apply to every DATA until then, since their content is not recorded yet.
 
 **Tests.** The two of `tests/contributor/test_other_data_paths.py` that name version 0.4.0, with one xfail case.

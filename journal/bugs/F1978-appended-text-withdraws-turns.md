@@ -8,8 +8,9 @@
 
 **Fix.** An example is also allowed if it begins an allowed one, with the same targets.
 
-**Limit.** A result that was saved before a restart has only ids, so its turn is still withdrawn, for free. Hashing every prefix of every example instead would delay the reaction to an exclusion.
+A result that was saved before a restart has only ids. If those of a `chat` turn fail the check, the turn trains again on the current selection, as it does after a new version.
+Hashing every prefix of every example instead would delay the reaction to an exclusion.
 
 **Cost.** One pass over the examples, only if an id is missing.
 
-**Test.** `test_upload_allows_only_appended_text` in `tests/contributor/test_changing_text.py`.
+**Tests.** `test_upload_allows_only_appended_text` and `test_saved_result_of_a_growing_file_is_trained_again` in `tests/contributor/test_changing_text.py`.

@@ -21,5 +21,13 @@ Real night photos were not measured.
 
 **Tests.** `tests/tasks/test_dark_photo_copies.py`. Both fail without the fix.
 
-**Still open.** An independent, model-run test saved half-size copies of 200 photos at 15% exposure in other formats. With AVIF they counted as 237, and with JPEG at quality 50 as 212.
-A higher limit was not tried, because the present one already merges distinct photos at 5% exposure. `test_strongly_compressed_dark_copies_count_once` is expected to fail.
+**Stronger compression.** An independent, model-run test saved half-size copies of 200 photos at 15% exposure in other formats. With AVIF they counted as 237, and with JPEG at quality 50 as 212.
+Compression shifts the colors and the mean, but keeps the pattern of luma. So within an RMS of 3, a contributor's photos also match if their luma differs by a deviation below 1, and below 0.3 of its own.
+That share was chosen on one half of 5,000 CIFAR-10 photos, enlarged to 256 pixels for the copies. These figures are of the other half:
+
+| Exposure | Missed of 200: JPEG 50 | JPEG 20 | AVIF | WebP | Of 2,500 distinct photos, taken for copies |
+|---|---|---|---|---|---|
+| 15% | 85 → 0 | 194 → 26 | 5 → 0 | 2 → 0 | 0 → 0 |
+| 5% | 65 → 34 | 189 → 177 | 7 → 5 | 0 → 0 | 11 → 26 |
+
+**Still open.** At quality 20 or 5% exposure, a copy differs from its original by more than distinct photos do. `test_strongly_compressed_dark_copies_count_once` is expected to fail.

@@ -17,5 +17,8 @@ That was undone: it [released the task's file locks](F985-scan-releases-file-loc
 
 **Superseded.** Without fees, this code and its tests were [deleted](../contributor-under-slots.md).
 
-**What remains.** A changed stamp still reloads the data within a turn, and a loader's own lock file changes one. Taking the stamps after the load would end that,
-but miss a file that is deleted during the load, so it was not built. `test_lock_file_of_a_custom_loader_causes_no_reload` in `tests/contributor/test_resumed_turn.py` is expected to fail.
+**Lock files.** A loader's own lock file changed a stamp in every load. Taking the stamps after the load would miss a file that existed only during it. So if only directories and empty files have changed,
+the contributor loads once more before the turn, and keeps the later stamps if the fingerprint is equal. That costs one load, and briefly the memory of two datasets.
+
+**What remains.** A file with content that keeps changing still reloads the data in a turn. Nothing outside the task can tell whether it reads that file.
+`test_lock_file_of_a_custom_loader_causes_no_reload` in `tests/contributor/test_changes_during_loading.py` has both kinds of lock, and the log as an expected failure.

@@ -1,4 +1,4 @@
-# F983: a stop waits for a task's whole load in an executor (open)
+# F983: a stop waits for a task's whole load in an executor
 
 **Found by** an independent, model-run test of the fix of [F834](F834-group-signal-hangs-pool.md), which caused it (promise K5).
 
@@ -8,6 +8,8 @@
 
 **What failed.** A signalled command killed the workers of executors after its cleanup, and the case exited after 1.7 s. That was undone, because it could [hang the exit](F986-killed-worker-hangs-exit.md).
 
-**Still open.** A load in an executor runs to its end, as it does in a `Pool` or in the process itself.
+**Fix.** After a stop signal and the command's cleanup, the process waits 2 s for the trainer's thread, and then exits without joining any thread. The workers end with their parent.
 
-**Test.** `test_stopped_command_does_not_wait_for_an_executor` in `tests/contributor/test_pool_workers.py` is expected to fail.
+**Cost.** As after a crash, the task's own `atexit` functions do not run, and its temporary files stay.
+
+**Test.** `test_stopped_command_does_not_wait_for_an_executor` in `tests/contributor/test_pool_workers.py`. Its program now loads on the trainer's thread, as `contribute` does.
