@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from mirelay.client import mirrors
 from mirelay.client.exports import export_model
 from mirelay.replica.blobs import rebuilder
 from tests.end_to_end import test_archive
@@ -48,3 +49,27 @@ async def test_replica_waits_for_a_silent_store_only_once(network, tmp_path, mon
             for key in keys:
                 assert (await network.send_raw(0, "GET", f"/{key}")).status == 200
     assert len(paths) == 1
+
+
+@pytest.mark.parametrize("is_segment", [False, True])
+async def test_archived_segments_are_not_written_into_the_reserve_of_the_log(
+    network, tmp_path, monkeypatch, is_segment
+):
+    """F1922."""
+    usage, append_from_url, urls = shutil.disk_usage("."), mirrors.append_from_url, []
+
+    async def record_download(session, url, *arguments, **options):
+        urls.append(url)
+        await append_from_url(session, url, *arguments, **options)
+
+    async with serve_archive(tmp_path / "store", monkeypatch) as stores:
+        key, *_ = await archive_segments(network, stores)
+        delete_snapshots(network)
+        path = f"/{key}" if is_segment else "/v1/versions/1/weights"
+        monkeypatch.setattr(mirrors, "append_from_url", record_download)
+        with monkeypatch.context() as patch:
+            patch.setattr(shutil, "disk_usage", lambda path: usage._replace(free=8 << 20))
+            response = await network.send_raw(0, "GET", path)
+            assert urls == []
+            assert "No space left" in response.decode_error().message
+        assert (await network.fetch_raw(0, path)).status == 200

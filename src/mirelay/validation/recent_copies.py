@@ -13,6 +13,7 @@ _MIN_LIMIT, _MAX_LIMIT = 0.6, 0.95  # An encoded replay exceeds both.
 _MEDIAN_FACTOR = 2.5
 _MIN_COSINE_COUNT = 4
 _MAX_NORM_RATIO = 4  # Of an earlier delta to the new one, if its cosine is to set the limit.
+_ROUNDING_SHARE = 1e-12
 
 
 class CopyDetector:
@@ -30,8 +31,8 @@ class CopyDetector:
         Honest deltas of a small model resemble each other, so the limit follows their cosines.
         Those of much larger deltas do not count: at a lower rate, turns follow the same gradient.
         """
-        deltas = np.diff([*ancestors, self.sample_weights(child)], axis=0)
-        products = (deltas @ deltas.T).astype(np.float64)
+        deltas = np.diff([*ancestors, self.sample_weights(child)], axis=0).astype(np.float64)
+        products = deltas @ deltas.T
         cosines = [_compute_max_cosine(products[:end, :end]) for end in range(2, len(deltas) + 1)]
         if not cosines:
             return False
@@ -46,5 +47,7 @@ def _compute_max_cosine(products: Array) -> float:
     """Compare the last delta with each earlier one, and with each sum of the newest ones."""
     crossed, earlier = products[-1, -2::-1], products[-2::-1, -2::-1]
     squared_norms = np.append(earlier.diagonal(), earlier.cumsum(0).cumsum(1).diagonal())
+    # The sum of a turn and its inverse is nearly 0, and rounding can make its square negative.
+    squared_norms = squared_norms.clip(min=_ROUNDING_SHARE * earlier.trace())
     scales = np.sqrt((products[-1, -1] * squared_norms).clip(min=1e-60))
     return float(np.abs(np.append(crossed, crossed.cumsum()) / scales).max())

@@ -116,8 +116,9 @@ class VersionRebuilder:
 
     async def fetch_archived_blob(self, state: LedgerState, blob_hash: str) -> BlobReference:
         async with self._download_archived_blob(state, blob_hash) as path:
+            await _require_free_space(path.parent, size_bytes := path.stat().st_size)
             await asyncio.to_thread(self._blobs.put_file, path)
-            return BlobReference(blob_hash, path.stat().st_size)
+            return BlobReference(blob_hash, size_bytes)
 
     async def fetch_checkpoint(
         self,
@@ -303,6 +304,7 @@ class VersionRebuilder:
         max_bytes = max(parameters.max_upload_bytes for parameters in state.parameter_history)
         max_bytes += state.genesis.weights.size_bytes  # An inverse has more bits than a turn.
         path = self._create_download_path()
+        await _require_free_space(path.parent, max_bytes)
 
         async def download_blob(base_url: str) -> None:
             url = f"{base_url}/{key}"
@@ -332,7 +334,7 @@ async def _require_free_space(directory: Path, size_bytes: int) -> None:
     if free_bytes < (required_bytes := size_bytes + _LOG_RESERVE_BYTES):
         raise OSError(
             errno.ENOSPC,
-            f"{os.strerror(errno.ENOSPC)}: {free_bytes} bytes are free, and the weights and the "
+            f"{os.strerror(errno.ENOSPC)}: {free_bytes} bytes are free, and the file and the "
             f"log's reserve require {required_bytes}",
         )
 
