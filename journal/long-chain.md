@@ -90,7 +90,7 @@ The 168 contributors of that run received 150 MB on average and 238 MB at most, 
 | A checkpoint every 128 | 10 minutes | Kept. It bounds a replay, and stored archives depend on it. |
 | Copies among 33, anchor of 24, steering every 8, export of 32, decay of the rate, pay history of 256 | 40 s to 20 minutes | Kept. They describe the model's path or a sample's size, which do not depend on the clock. |
 | A backdoor's ancestors, 256 | 20 minutes | Kept. An accomplice pays for versions, not for time. |
-| The challenge window, 5 turn durations | 100 s instead of 15 minutes | Open as F1563. It matters only for tasks that accept evidence, whose operators should set `window_ms`. A longer default would delay everyone's pay. |
+| The challenge window, 5 turn durations | 100 s instead of 15 minutes | [F1563](bugs/F1563-short-default-window.md). It matters only for tasks that accept evidence. A longer default would delay everyone's pay. |
 
 ## A validator's state
 

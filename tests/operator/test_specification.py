@@ -16,7 +16,6 @@ from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ValidatorConfig
 from tests.support.commands import get_error_message, run_mirelay_json
-from tests.support.known_bugs import expect_failure
 from tests.support.models import create_stub_model
 
 EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
@@ -101,23 +100,13 @@ def test_durations_follow_turn_seconds(example_path, turn_seconds, lease_ms):
     assert parameters.turn_timeout_ms >= parameters.turn_duration_ms + 4000
 
 
-@pytest.mark.parametrize(
-    "turn_seconds",
-    [0.5, pytest.param(20, marks=expect_failure("F1541: the margin is half a lease")), 180],
-)
+@pytest.mark.parametrize("turn_seconds", [0.5, 8, 20, 50, 180])
 def test_turn_timeout_tolerates_a_pause_that_the_lease_tolerates(example_path, turn_seconds):
     specification = replace(
         load_config(example_path, NetworkSpecification), turn_seconds=turn_seconds
     )
     parameters = specification.create_uncalibrated_parameters()
     assert parameters.turn_timeout_ms > parameters.turn_duration_ms + parameters.lease_ms
-
-
-@expect_failure("F1563: the default window is 5 turn durations, however short they are")
-def test_default_window_of_short_turns_is_no_shorter_than_that_of_the_nominal_turn(example_path):
-    """At 20 s a turn, a challenger has 100 s to download a version and search for a trigger."""
-    specification = replace(load_config(example_path, NetworkSpecification), turn_seconds=20)
-    assert specification.create_uncalibrated_parameters().window_ms >= 5 * 180_000
 
 
 def test_dry_run_estimates_a_day_and_writes_nothing(example_path, tmp_path):

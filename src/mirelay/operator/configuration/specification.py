@@ -190,11 +190,12 @@ def check_distinct_ports(replicas: Sequence[ReplicaSpecification]) -> None:
 def derive_durations(turn_ms: int, pipeline_depth: int) -> Mapping[str, int]:
     # The constant terms are slack for process start-up and overloaded machines, which does not
     # shrink with the turn.
+    # 10 s outlast two requests that time out, on a busy laptop or a new wireless network.
+    lease_ms = max(3000, min(turn_ms // 2, 10_000), turn_ms // 18)
     return {
         "turn_duration_ms": turn_ms,
-        "turn_timeout_ms": turn_ms + max(4000, turn_ms // pipeline_depth),
-        # 10 s outlast two requests that time out, on a busy laptop or a new wireless network.
-        "lease_ms": max(3000, min(turn_ms // 2, 10_000), turn_ms // 18),
+        "turn_timeout_ms": turn_ms + max(lease_ms + 1000, turn_ms // pipeline_depth),
+        "lease_ms": lease_ms,
         "gate_timeout_ms": 3 * turn_ms + 60_000,
         "window_ms": 5 * turn_ms,
     }

@@ -45,11 +45,13 @@ from mirelay.operator.trial_turns import check_trial_turns
 from mirelay.storage.directories import PRIVATE_DIRECTORY_MODE
 from mirelay.tasks.compute.backend_selection import select_training_backend
 from mirelay.tasks.custom.source_imports import compute_import_hashes
-from mirelay.tasks.registry import find_task_source
+from mirelay.tasks.registry import BUILT_IN_TASKS, find_task_source
+from mirelay.tasks.task import EvidenceTask
 from mirelay.weights.manifest import Manifest
 
 _SECRET_EXAMPLES_PER_TURN = 7, 3  # From one offline chain (journal/init-phases.md).
 _VALIDATION_COST = 8000  # A typical value, for the progress.
+_MIN_EVIDENCE_WINDOW_MS = 900_000  # A challenger downloads a version and searches for a trigger.
 
 _logger = logging.getLogger(__name__)
 
@@ -115,6 +117,7 @@ def _load_checked_inputs(
         task, source = load_specified_task(specification), specification.secret_data
         path = pack_directory(task, source, directory / "secret_data")
         inputs = load_training_inputs(replace(specification, secret_data=path), phases.add_cost)
+        specification = _extend_default_window(specification, inputs)
         estimate_network(specification, inputs.weights.manifest)  # It checks the upload's size.
         checks.check_datasets(inputs.training_data, inputs.secret_data)
         is_packed = path != source
@@ -127,6 +130,17 @@ def _load_checked_inputs(
     if not is_packed:  # A dataset may read its file lazily.
         inputs = inputs._replace(secret_data=inputs.runner.task.load_dataset(path))
     return specification, inputs
+
+
+def _extend_default_window(
+    specification: NetworkSpecification, inputs: TrainingInputs
+) -> NetworkSpecification:
+    """The only built-in task with evidence has synthetic data, and serves for quick trials."""
+    if specification.task in BUILT_IN_TASKS or not isinstance(inputs.runner.task, EvidenceTask):
+        return specification
+    window_ms = derive_handoff_budget(specification, inputs.weights.manifest).parameters.window_ms
+    defaults = {"window_ms": max(window_ms, _MIN_EVIDENCE_WINDOW_MS)}
+    return replace(specification, parameters=defaults | specification.parameters)
 
 
 def _check_secret_data(
