@@ -1,4 +1,4 @@
-"""An example with a non-finite loss is skipped and named."""
+"""An example with a non-finite loss or gradient is skipped and named."""
 
 import re
 
@@ -8,6 +8,8 @@ import torch
 from torch import nn
 
 from mirelay.tasks.task import TrainingRecipe
+from mirelay.tasks.training.recipe import create_recipe
+from mirelay.tasks.training.recipe_training import train_recipe_turn
 from mirelay.tasks.training.runner import ModelRunner
 
 INDICES = np.arange(64)
@@ -71,13 +73,41 @@ def test_no_example_is_named_if_every_loss_is_non_finite(caplog):
     assert not np.isfinite(weights.parameters).all() and not caplog.text
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="U24: gradients are not checked")
-def test_example_with_a_non_finite_gradient_is_skipped(monkeypatch):
+@pytest.fixture
+def singular_dataset(monkeypatch):
+    """Example 3 has the loss `sqrt(0)`."""
+
     def compute_losses(task, model, batch, generator):
         return (model(batch["inputs"])[:, 0].square() * batch["divisors"]).sqrt()
 
     monkeypatch.setattr(RegressionTask, "compute_losses", compute_losses)
     dataset = TableDataset()
     dataset.divisors[3] = 0
-    weights, _ = train_steps(dataset, INDICES, 1)
+    return dataset
+
+
+@pytest.mark.parametrize("options", [(nn.Identity, 8), (nn.Identity, 1), (nn.BatchNorm1d, 8)])
+@pytest.mark.parametrize("min_early_size", [1, 1 << 18])
+def test_example_with_a_non_finite_gradient_is_skipped(
+    singular_dataset, options, min_early_size, monkeypatch, caplog
+):
+    monkeypatch.setattr("mirelay.tasks.training.session._MIN_EARLY_UPDATE_SIZE", min_early_size)
+    expected, _ = train_steps(singular_dataset, np.delete(INDICES, 3), 4, *options)
+    weights, _ = train_steps(singular_dataset, INDICES, 4, *options)
     assert np.isfinite(weights.parameters).all()
+    assert weights.compute_hash() == expected.compute_hash()
+    assert re.findall(r"Skipped example (\d+)", caplog.text) == ["3"]
+
+
+def test_non_finite_gradient_leaves_the_accumulated_batches_intact(singular_dataset):
+    runner = ModelRunner(RegressionTask(nn.Identity))
+    recipe, parent = (
+        create_recipe(runner.task, {"optimizer": "natural"}),
+        runner.create_initial_weights(0),
+    )
+    children = [
+        train_recipe_turn(runner, recipe, [parent], 0, singular_dataset, indices, metric=None)
+        for indices in (INDICES, np.delete(INDICES, 3))
+    ]
+    actual, expected = (child.parameters - parent.parameters for child in children)
+    assert np.linalg.norm(actual - expected) < 0.1 * np.linalg.norm(expected)

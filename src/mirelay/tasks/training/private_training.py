@@ -129,6 +129,7 @@ def start_private_session(
         compute_losses=add_batch,
         create_optimizer=create_optimizer,
         is_optimizer_per_tensor=False,
+        checks_gradients=False,  # One example must not affect which others are read.
     )
 
 

@@ -166,12 +166,13 @@ class ModelRunner:
         create_optimizer: OptimizerFactory | None = None,
         is_optimizer_per_tensor: bool = True,
         is_reshuffled: bool = False,
+        checks_gradients: bool = True,
     ) -> TrainingSession:
         """Start to train a copy of `parent`, reading `indices` in order and cyclically.
 
         The optional arguments replace those of the task. `is_optimizer_per_tensor` describes the
         result of `create_optimizer`, as in `TrainingRecipe`. With `is_reshuffled`, each epoch after
-        the first has a new order.
+        the first has a new order. Without `checks_gradients`, a non-finite gradient skips nothing.
         """
         if len(indices) == 0:
             raise TaskError("indices is empty, expected at least one example to train on")
@@ -192,6 +193,8 @@ class ModelRunner:
             is_optimizer_per_tensor=is_optimizer_per_tensor,
             is_reshuffled=is_reshuffled,
             checks_frozen_parameters=not self._allows_writes,
+            # A pretrained model's loss is a cross-entropy, and the check stalls an accelerator.
+            checks_gradients=checks_gradients and not isinstance(self.task, PretrainedTask),
         )
 
     def _create_task_optimizer(self, model: torch.nn.Module) -> torch.optim.Optimizer:

@@ -54,6 +54,10 @@ class _NonFiniteLossError(Exception):
         self.is_finite = is_finite
 
 
+class _NonFiniteGradientError(Exception):
+    pass
+
+
 class TrainingSession:
     """Created by `ModelRunner.start_session`. One thread at a time may use it."""
 
@@ -72,8 +76,10 @@ class TrainingSession:
         is_optimizer_per_tensor: bool,
         is_reshuffled: bool,
         checks_frozen_parameters: bool,
+        checks_gradients: bool,
     ) -> None:
         self._checks_frozen_parameters = checks_frozen_parameters
+        self._checks_gradients = checks_gradients
         self.step_count = 0
         self._read_count = 0
         self._batch_loss = 0.0
@@ -81,7 +87,7 @@ class TrainingSession:
         self._is_partial = False
         self._remainder: tuple[int, float] | None = None  # Of a split step: its size and share.
         self._skipped_indices: set[int] = set()
-        self._requires_finite_losses = True
+        self._requires_finite_losses, self._is_dry_run = True, False
         self._dataset, self._indices, self._batch_size = dataset, indices, batch_size
         self._backend, self._compute_losses = backend, compute_losses
         is_large = parent.manifest.parameter_count >= _MIN_RECOMPUTING_PARAMETER_COUNT
@@ -97,6 +103,10 @@ class TrainingSession:
             weights = parent.copy()
             resources.enter_context(bind_weights(model, weights))
             resources.callback(model.zero_grad)
+            for parameter in model.parameters() if checks_gradients else ():
+                if parameter.requires_grad:
+                    hook = parameter.register_hook(self._check_gradient)  # type: ignore[no-untyped-call]
+                    resources.callback(hook.remove)
             model.train()
             optimizer = create_optimizer(model)
             self._resources = resources.pop_all()
@@ -128,8 +138,8 @@ class TrainingSession:
     def run_step(self, rate_factor: float = 1.0) -> None:
         """Train on the next batch, at `rate_factor` times the optimizer's initial rates.
 
-        The next unread example replaces one with a non-finite loss. If that yields no finite batch,
-        the step runs regardless, and the caller finds non-finite weights.
+        The next unread example replaces one with a non-finite loss or gradient. If that yields no
+        finite batch, the step runs regardless, and the caller finds non-finite weights.
         """
         _, optimizer = self._get_state()
         for group, peak_rate in zip(optimizer.param_groups, self._peak_rates, strict=True):
@@ -207,13 +217,14 @@ class TrainingSession:
             if is_finite.all():
                 for index in sorted(set(skipped_indices) - self._skipped_indices):
                     _logger.warning(
-                        "Skipped example %d of the dataset (counted from 0), because its loss is "
-                        "NaN or infinite.",
+                        "Skipped example %d of the dataset (counted from 0), because its loss or "
+                        "its gradient is NaN or infinite.",
                         index,
                     )
                 self._skipped_indices.update(skipped_indices)
                 return True
-            if not is_finite.any():  # Batch statistics propagate one NaN, and need two examples.
+            # A gradient names no example. Batch statistics spread a NaN, and need two examples.
+            if not is_finite.any():
                 pairs = indices.repeat(2).reshape(-1, 2)
                 masks = [self._train_batch(pair, is_dry_run=True) for pair in pairs]
                 is_finite = np.array([mask.all() for mask in masks])
@@ -227,32 +238,51 @@ class TrainingSession:
         return False
 
     def _train_batch(self, indices: Indices, *, is_dry_run: bool = False) -> NDArray[np.bool]:
-        """Return which losses are finite. Unless all are, parameters and buffers are unchanged."""
+        """Return which losses are finite, or none if a gradient is not. Then restore the buffers.
+
+        Finite gradients that precede a non-finite one may have been applied or accumulated.
+        """
         weights, optimizer = self._get_state()
         state = self._model.state_dict() if weights.buffers else {}
         buffers = {name: state[name].clone() for name in weights.buffers}
         batch = self._dataset.load_batch(indices)
         compute_losses = functools.partial(self._run_forward_pass, batch)
         is_finite = np.ones(len(indices), np.bool)
+        self._is_dry_run = is_dry_run
+        early_parameters = [] if is_dry_run else self._early_parameters
         try:
             with self._random_state.activate():
-                if not is_dry_run:
+                if is_dry_run and not self._checks_gradients:
+                    compute_losses()
+                else:
                     with self._backend.use_kernels():
                         backpropagate_mean_loss(
-                            compute_losses, optimizer, self._early_parameters, self._min_group_size
+                            compute_losses, optimizer, early_parameters, self._min_group_size
                         )
+                if not is_dry_run:
                     if isinstance(optimizer, PreconditionedOptimizer):
                         optimizer.add_batch(self._batch_loss, is_partial=self._is_partial)
                     else:
                         apply_gradients(optimizer)
                     return is_finite
-                compute_losses()
         except _NonFiniteLossError as error:
             is_finite = error.is_finite
+        except _NonFiniteGradientError:
+            is_finite[:] = False
+        if not isinstance(optimizer, PreconditionedOptimizer):  # It keeps the earlier batches.
+            optimizer.zero_grad()
         state = self._model.state_dict()  # The forward pass may have assigned new buffers.
         for name, value in buffers.items():
             state[name].copy_(value)
         return is_finite
+
+    def _check_gradient(self, gradient: Tensor | None) -> Tensor | None:
+        """Runs before `gradient` is accumulated. Return its replacement, if there is one."""
+        if gradient is None:
+            return None
+        if self._requires_finite_losses and not math.isfinite(gradient.sum()):
+            raise _NonFiniteGradientError
+        return 0 * gradient if self._is_dry_run else None
 
     def _take_indices(self, count: int) -> Indices:
         indices, generator = self._unread_indices, self._order_generator
