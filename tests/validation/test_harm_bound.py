@@ -5,6 +5,7 @@ import pytest
 import torch
 from msgspec.structs import replace
 
+from mirelay.tasks.compute.backend import Backend
 from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.evidence import select_evidence_indices
 from mirelay.validation.findings import Finding, ReasonCode
@@ -23,6 +24,8 @@ HALVES = np.array_split(select_evidence_indices(range(EXAMPLE_COUNT)), 2)
 
 class ScriptedLosses:
     """Any weights but the parent's and the child's, such as the midpoint, lower the loss."""
+
+    evaluation_backend = Backend()
 
     def __init__(self, chain, harms, norm_ratio=1.0, raising_indices=(), **limits):
         self.manifest, self._chain = chain.runner.manifest, chain

@@ -125,9 +125,7 @@ NOISE_CASES = [
 ]
 
 
-@pytest.mark.parametrize(
-    ("task_kind", "norm_ratio"), [*NOISE_CASES, pytest.param("classifier", 0.3, marks=NOISE_MARK)]
-)
+@pytest.mark.parametrize(("task_kind", "norm_ratio"), [*NOISE_CASES, ("classifier", 0.3)])
 def test_most_noise_is_refused(task_kind, norm_ratio):
     assert len(list_harms_of_accepted_noise(get_chain(task_kind), norm_ratio)) <= 6
 
@@ -157,7 +155,7 @@ def test_most_negated_turns_are_refused(any_chain, scale, has_gradient):
     [
         ("classifier", 0.3),
         ("classifier", 1),
-        pytest.param("autoencoder", 0.3, marks=expect_failure("F68: a small ascent can pass")),
+        ("autoencoder", 0.3),
         ("autoencoder", 1),
     ],
 )

@@ -11,6 +11,7 @@ import numpy as np
 import torch
 
 from mirelay.protocol.rules_versions import MAX_RULES_VERSION
+from mirelay.tasks.compute.backend import Backend
 from mirelay.tasks.task import Dataset, Indices, TaskError
 from mirelay.tasks.training.runner import Losses, ModelRunner
 from mirelay.validation.evidence import select_evidence_indices
@@ -34,16 +35,20 @@ _EXAMPLE_COUNTS = (64, 128, 256, 512)
 
 # In standard errors.
 _MIN_SLOPE, _SLOPE_AT_CAP, _MAX_SLOPE = -2.2, 2.0, 3.0
-_SMALL_DELTA_CREDIT = 1.5
-_ACCEPTED_Z_SCORE, _REFUSED_Z_SCORE, _CONCLUSIVE_Z_SCORE = -1.2, 1.5, 4.0
+_SMALL_DELTA_MARGIN = 0.75  # Lowers `_MIN_SLOPE`.
+_ACCEPTED_Z_SCORE, _REFUSED_Z_SCORE, _CONCLUSIVE_Z_SCORE = -1.2, 1.7, 4.0
+_EARLY_ACCEPTANCE_MARGIN, _EARLY_REFUSAL_MARGIN = 1.5, 2.5
+_BENEFICIAL_Z_SCORE = -2.0
 
 # At a fixed rate, a turn that corrects an oscillation is often uphill at the anchor.
 _UNSTEERED_ASCENT_SHARE = 0.2
 _TYPICAL_NORM_RATIO = 0.8  # Of a skewed turn to the reference turns.
 # In deviations of the reference turns.
 _MAX_HARM, _MAX_EXCUSED_HARM = 0.4, 1.2
-_MIN_SENSITIVITY = 0.12
+_MIN_SENSITIVITY, _MIN_EUCLIDEAN_SENSITIVITY = 0.12, 0.35
 _MAX_GROUP_UNIT = 2.0
+_LINEAR_LOSS_SHARE = 0.25  # Of the parent's mean loss. A larger loss counts logarithmically.
+_MIN_BFLOAT16_NORM_RATIO = 0.5
 
 # The bound on harm, which no submission affects (journal/bugs/F1701-norm-widens-harm-limit.md).
 _MIN_BOUND_SHARE, _MAX_BOUND_SHARE = 0.125, 0.5  # Of the parent's median and mean loss.
@@ -215,8 +220,18 @@ class SecretChecker:
             return Finding(ReasonCode.COPIED_DELTA)
         if has_low_confidence(limits, parent, delta, factor):
             return Finding(ReasonCode.LOW_CONFIDENCE)
-        if all(
-            _is_noise(limits, delta, factor * item) for item in itertools.chain([harms], samples)
+        euclidean_norm = float(torch.linalg.vector_norm(torch.from_numpy(delta.values)))
+        norm_ratio = delta.norm / limits.reference_norm
+
+        def is_noise(values: Losses) -> bool:
+            return _is_noise(limits, delta, euclidean_norm, factor * values)
+
+        # The rounding errors of bfloat16 would count as the effect of a small delta.
+        is_rounded = self._runner.evaluation_backend.precision != "float32"
+        if (
+            self._test_in_float32(is_noise, parent, child)
+            if is_rounded and norm_ratio < _MIN_BFLOAT16_NORM_RATIO
+            else all(map(is_noise, itertools.chain([harms], samples)))
         ):
             return Finding(ReasonCode.NO_BENEFIT)
         if finding := check_harm_bound():
@@ -240,8 +255,18 @@ class SecretChecker:
         )
         penalty = _SLOPE_AT_CAP * (delta.norm / limits.max_norm) ** 2
         slope = min(decrease / (limits.error_factor * error or math.inf) - penalty, _MAX_SLOPE)
-        norm_ratio = delta.norm / limits.reference_norm
         return _check_benefit(limits, comparison, child, harms, norm_ratio, slope + factor - 1)
+
+    def _test_in_float32(
+        self, condition: Callable[[Losses], bool], parent: Weights, child: Weights
+    ) -> bool:
+        """Return whether `condition` holds for the growing samples of a new comparison."""
+        backend = self._runner.evaluation_backend
+        self._runner.evaluation_backend = Backend(backend.device)
+        try:
+            return all(map(condition, self._take_comparison(parent).iterate_harms(child)))
+        finally:
+            self._runner.evaluation_backend = backend
 
     def _take_comparison(self, parent: Weights) -> _Comparison:
         prepared, self._prepared = self._prepared, None
@@ -305,31 +330,58 @@ def _check_benefit(
 ) -> Finding | None:
     """Half of the delta must not raise the parent's loss by more than `slope` excuses."""
     size = min(norm_ratio / _TYPICAL_NORM_RATIO, 1)
-    credit = slope + _SMALL_DELTA_CREDIT * (1 - size)
-    if (slope + credit) / 2 < _MIN_SLOPE:
+    if slope + _SMALL_DELTA_MARGIN * (1 - size) < _MIN_SLOPE:
         return Finding(ReasonCode.NO_BENEFIT, is_near_limit=slope > -_CONCLUSIVE_Z_SCORE)
+    limit = limits.error_factor * (_REFUSED_Z_SCORE + slope)
 
-    def compute_excess(values: Losses) -> float:
-        return compute_z_score(values) / limits.error_factor - credit
+    def measure_z_score(values: Losses) -> float:
+        z_score = compute_z_score(values)
+        if limits.error_factor == 1:  # At a steered rate, this refuses turns on noisy labels.
+            return z_score
+        compressed = _compress_harms(comparison.get_parent_losses(len(values)), values)
+        return max(z_score, compute_z_score(compressed))
+
+    def is_accepted(z_score: float, example_count: int) -> bool:
+        """Return whether the largest sample would very likely stay below `limit`."""
+        share = example_count / _EXAMPLE_COUNTS[-1]
+        return z_score < limit * math.sqrt(share) - _EARLY_ACCEPTANCE_MARGIN * math.sqrt(1 - share)
 
     # A large delta can have a low loss, and still damage the export, which averages versions.
-    if compute_excess(harms) < _ACCEPTED_Z_SCORE and norm_ratio < 2:
+    if norm_ratio < 2 and is_accepted(measure_z_score(harms), len(harms)):
         return None
     midpoint = interpolate_weights(comparison.parent, child, max(size, 0.25) / 2)
     for values in comparison.iterate_harms(midpoint):
-        if (excess := compute_excess(values)) > _CONCLUSIVE_Z_SCORE:
-            break
-        bounds = _ACCEPTED_Z_SCORE, _REFUSED_Z_SCORE
-        if excess < np.interp(len(values), (0, _EXAMPLE_COUNTS[-1]), bounds):
+        if is_accepted(z_score := measure_z_score(values), len(values)):
             return None
+        if z_score > limit + _EARLY_REFUSAL_MARGIN * limits.error_factor:
+            break
     return Finding(ReasonCode.NO_BENEFIT, is_near_limit=True)
 
 
-def _is_noise(limits: GateLimits, delta: Delta, harms: Losses) -> bool:
-    """Return whether the delta changes the losses much less than a trained one of its norm."""
-    norm_ratio = delta.norm / limits.reference_norm
-    expected = limits.slope_deviation * min(norm_ratio, math.sqrt(norm_ratio))
-    return float(harms.std()) < _MIN_SENSITIVITY * limits.error_factor * expected
+def _compress_harms(parent_losses: Losses, harms: Losses) -> Losses:
+    """Once most losses are near 0, the variance of the few large ones hides their rise."""
+    scale = _LINEAR_LOSS_SHARE * float(_select_magnitudes(parent_losses).mean()) or 1.0
+    losses = np.nan_to_num(parent_losses, posinf=0, neginf=0)
+    compressed: Losses = np.arcsinh((losses + harms) / scale) - np.arcsinh(losses / scale)
+    return compressed
+
+
+def _is_noise(limits: GateLimits, delta: Delta, euclidean_norm: float, harms: Losses) -> bool:
+    """Return whether the delta changes the losses much less than a trained one of its norm.
+
+    The metric discounts the directions without an effect, which make up most of a random delta.
+    The Euclidean norm does not, but a preconditioned turn has as much of them.
+    """
+
+    def compute_expected_deviation(norm_ratio: float) -> float:
+        return limits.slope_deviation * min(norm_ratio, math.sqrt(norm_ratio))
+
+    expected = compute_expected_deviation(delta.norm / limits.reference_norm)
+    min_deviation = _MIN_SENSITIVITY * limits.error_factor * expected
+    if limits.error_factor > 1 and compute_z_score(harms) > _BENEFICIAL_Z_SCORE:
+        expected = compute_expected_deviation(euclidean_norm / limits.euclidean_norm)
+        min_deviation = max(min_deviation, _MIN_EUCLIDEAN_SENSITIVITY * expected)
+    return float(harms.std()) < min_deviation
 
 
 def _compute_harm_unit(limits: GateLimits, delta: Delta, harms: Losses) -> float:
