@@ -36,4 +36,14 @@ On the tests' classifier, with a loss of 0.56 and an unchecked change of the rat
 **Still open.** Bounded rises add up, which an expected failure shows. The rate is not tested again as the chain converges, nor when an operator doubles
 it without `--secret-data`. The original run, a fitted head under Muon, was not repeated, because `init` no longer creates that combination.
 
+**A bound on the sum was tried, and rejected.** It refused a child that raises the loss to above a multiple of the loss at the gradient's anchor, the mean of up to 24 versions. On the tests' classifier:
+
+| Multiple | Highest loss at a rate of 0.02, over the first | Of 100 honest AdamW turns at the task's rate, refused | Their export's loss |
+|---|---|---|---|
+| None | 2.62 | 10 | 0.037 |
+| 1.5 | 1.19 | 27 | 0.048 |
+| 1.25 | 1.19 | 45 | 0.068 |
+
+It passes the expected failure, but the head of a healthy chain is that far above its mean too. A chain with `whitened-muon` was unaffected.
+
 **Test.** `tests/validation/test_rate_limit.py`.

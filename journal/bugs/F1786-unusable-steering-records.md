@@ -25,6 +25,8 @@ The deposit and any bonds return. An automatic score of 0 was rejected: with F17
 
 **Cost.** The revert also discards the later versions. A new leader starts the hour again. A turn that was reverted for another reason loses its pay if its audit fails for that long. Not run on real processes.
 
+The tests' oracle and the history checker reported this void as a violation. They now admit it for a reverted turn without an audit, an hour after its window, and for no other.
+
 **Test.** `ledger/test_failing_audit.py`.
 
 ## `set-recipe` to or from Muon stopped all audits

@@ -88,3 +88,67 @@ A model-run reading of the history found that three tests had been loosened afte
 | `test_wrong_labels_do_not_raise_the_loss_of_any_chain`, strict again | 2% | -2, -3, +8 and +4% in the first four of twelve chains |
 
 With a quarter of the labels wrong, all 32 turns were accepted and paid.
+
+## Fourth fix: small ascents and noise
+
+**Found by** [the promise check](../promise-check.md#the-harmful-member-reaches-the-gate-again), which accepted 7 of 25 harmful members.
+
+**What those turns are.** Ten steps of gradient ascent on the parent (`harm`), or on a version shortly before it (`stale_harm`). While the loss is high they diverge, and are refused at the cap.
+Offline, they pass only once the loss is below about 0.4, which honest turns of 96 steps reach within 50 versions, and turns of 4 to 32 steps after about 230. So the result of the check depends on the machine's speed.
+They then have about the reference norm. Accepted ones raised the head's loss by about 3 to 30% if fresh, and mostly by 0 to 25% if stale. The next honest turns correct that. The check's were unpaid.
+The manual promises to refuse harm above the bound and a midpoint that clearly raises the loss, and lists this bug. It does not promise to refuse every ascent. The gate of 0.4.0 accepts the same deltas (table).
+
+**Causes.**
+- A small delta got a credit of up to 1.5 standard errors, and every credit also applied to the first 64 examples. So a negated turn passed there with a rising loss.
+- Late in a chain most losses are near 0, and the few large ones make up the variance.
+- The test for noise compared a delta with trained ones of its norm *in the metric*, which discounts the directions that a random delta consists of. Noise had 0.3 to 0.7 of their effect, and the limit was 0.12 to 0.18.
+  The gate of c75af33e compared curvatures, and was replaced in ff9e7e68. That is from reading: no run bisected the rise from 8 to 18 of 19.
+
+**Fix.** The credit is gone. A sample accepts early only if 512 examples would very likely accept too. The final limit rose from 1.5 to 1.7 standard errors, which offsets both for honest turns.
+At a fixed rate, the midpoint must also pass on compressed losses, and a delta without a measured benefit is noise below 0.35 of the effect for its Euclidean norm.
+
+**Result.** The constants were chosen on seeds 1 and 2. This is seed 11, and `next-byte` and BatchNorm were not used for tuning. The three gates judged each submission with the same random state, and the chain followed the new one.
+Cheaters were probes at every third turn. Honest collections have skewed classes, except on the check's task and on text. Cells are 0.4.0; before; after.
+
+| Chain | Honest turns refused | Probes of each kind | Accepted: ascent | Stale ascent | Negated, times 0.3 | Noise |
+|---|---|---|---|---|---|---|
+| The promise check's task | 0; 0; 0 of 260 | 86 | 20; 20; 6 | **51; 50; 41** | 41; 41; 18 | 82; 82; 6 |
+| The tests' classifier, SGD | 0; 0; 2 of 150 | 50 | 2; 2; 1 | 13; 13; 13 | 26; 26; 14 | 48; 48; 12 |
+| AdamW | 7; 7; 7 of 150 | 50 | 0; 0; 0 | 4; 1; 1 | 12; 12; 1 | 42; 42; 16 |
+| AdamW at a tenth of the rate | 0; 0; 0 of 150 | 50 | 0; 0; 0 | 0; 0; 0 | 11; 11; 7 | 48; 48; 12 |
+| AdamW, noisy labels | 4; 4; 5 of 150 | 50 | 0; 0; 0 | 6; 4; 2 | 21; 21; 11 | 47; 47; 12 |
+| AdamW, BatchNorm | 1; 3; 4 of 150 | 50 | 2; 0; 0 | 11; 0; 0 | 23; 23; 14 | 44; 41; 17 |
+| Muon | 3; 3; 2 of 150 | 50 | 0; 0; 0 | 4; 3; 3 | 28; 28; 12 | 48; 48; 15 |
+| `whitened-muon` | 21; 21; 22 of 150 | 50 | 0; 0; 1 | 2; 2; 2 | 24; 24; 17 | 45; 45; 42 |
+| `whitened-muon`, noisy labels | 36; 36; 32 of 150 | 50 | 0; 0; 0 | 0; 0; 0 | 11; 11; 8 | 43; 43; 43 |
+| The tests' autoencoder | 0; 0; 0 of 150 | 50 | 0; 0; 0 | 1; 0; 0 | 43; 43; 28 | 49; 49; 15 |
+| CIFAR-10, `micro`, Muon | 0; 0; 0 of 75 | 25 | 0; 0; 0 | 0; 0; 0 | 16; 16; 8 | 25; 25; 20 |
+| The same, `whitened-muon` | 3; 3; 2 of 75 | 25 | 0; 0; 0 | 0; 0; 0 | 8; 8; 6 | 11; 11; 12 |
+| `next-byte` | 0; 0; 0 of 75 | 25 | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 | 18; 18; 18 |
+| **All** | **75; 77; 76 of 1,835** | 611 | **24; 22; 8** | **92; 73; 62** | **264; 264; 144** | **550; 547; 240** |
+
+Of 400 probes each, half-wrong labels passed 150; 150; 120 times, sampled labels 291; 267; 265, and averaging padded with noise 224; 214; 171. An output layer times 1.05 passed 387; 387; 318 of 536 times.
+An honest gate evaluated 330; 341; 306 examples. In a separate trial without a gradient, refusals of 40 skewed turns of 4 steps rose from 1 to 3. No pretrained model was run.
+
+**Stale ascents still pass, so the promise check can still fail.** Later turns have already corrected what such a delta amplifies, so its slope at the parent is near 0.
+On the check's task, these are the 5%, 50% and 95% quantiles of the rise in loss, measured on 2,048 examples, in standard errors of 512:
+
+| | At the child | At the midpoint |
+|---|---|---|
+| 240 honest turns of 24 to 96 steps | -0.9, -0.1, 1.0 | -2.7, -1.3, 0.0 |
+| 41 of 8 steps | -1.3, -0.2, 1.3 | -1.8, -0.6, 1.0 |
+| 235 ascents | 1.3, 2.4, 4.5 | 1.0, 1.9, 3.5 |
+| 261 stale ascents | 0.2, 1.5, 3.3 | -0.3, 0.9, 1.9 |
+
+The least harmful stale ascent lowered the loss at both points. A limit that refuses it would refuse about half of the short honest turns, although these have no skew.
+
+**What failed,** in replays of the tuning seeds:
+
+| Attempt | Result |
+|---|---|
+| 1,024 examples, and a limit of 1 | Stale ascents on the check's task fell from 49% to 35%. Honest refusals rose from 6% to 11% with AdamW, and from 4% to 12% with noisy labels. |
+| The delta's cosine with a recent version's offset from their mean | It separates fresh ascents on the check's task, at 0.03 or more against at most 0. With AdamW and Muon, honest turns have the positive cosines. |
+| Compressed losses at a steered rate too | Wrong labels passed 5% instead of 27%. But honest turns on noisy labels lower the confidence, and 27% of them were refused instead of 9%, both with half the penalty at the cap. |
+| Half the penalty at the cap, and less credit for the slope ([F1580](../bounded-gate.md#refusals-at-the-cap-f1580-open)) | Honest refusals under `whitened-muon` fell from 26% to 9%, and from 17% to 6%. Its stale ascents passed 16% instead of 7%, and padded averaging on noisy labels 60% instead of 32%. |
+
+**Tests.** `tests/validation/test_late_ascents.py`, with the expected failures. Two cases of the table in the previous section now pass: noise at 0.3 on the classifier, and the negated turn on the autoencoder.

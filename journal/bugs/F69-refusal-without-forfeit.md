@@ -20,3 +20,16 @@
 submission as `flipped-labels` when its owner's folders are mislabelled. So every such forfeit also takes an honest deposit, which is [F71](F71-honest-refusals.md) at forty times the price.
 
 **Test.** `tests/validation/test_incentives.py::test_copy_or_poison_forfeits_its_deposit` is expected to fail.
+
+## A forfeit for confirmed harm was measured, and not built
+
+The rule would forfeit a refused turn if both tests of a challenge, on disjoint examples, find severe harm. Each cell has 20 turns on version 40 or so of the tests' classifier, and the range of the child's loss over the parent's.
+
+| | AdamW | `whitened-muon` |
+|---|---|---|
+| Honest, with two directories swapped. Half of the owners have no other class. | 1.04 to 1.40 | 0.96 to 1.12 |
+| Every label wrong | 1.94 to 2.57 | 1.11 to 1.16 |
+| A negated turn | 2.25 to 2.94 | 1.26 to 1.35 |
+
+The challenge's limit confirmed none of the 120, so that rule would forfeit no such poison. Under `whitened-muon`, a limit that reaches wrong labels also reaches the swapped directories.
+A limit between the rows would have to be known for each task and stage, and with two classes, swapping two directories *is* making every label wrong. The README states this departure from the design's goal.

@@ -16,8 +16,11 @@ example, because the rate search and the practice on placeholder weights need to
 
 Each step now copies the buffers and reads the losses on the host. That cost was not measured on an accelerator.
 
-**Limits.** A finite loss with a non-finite gradient, such as `sqrt(0)`, still fails the self-check: early updates apply gradients
-during the backward pass, so that step cannot be undone. A NaN input in a turn's first batch leaves Muon without whitening
-for that turn.
+**A finite loss with a non-finite gradient,** such as `sqrt(0)`, still failed the self-check. A hook now sums each gradient before it is accumulated, and ends the backward pass if the sum is not finite.
+Each example is then run alone, with its gradient discarded, and replaced as above. That reads every gradient once more, which was not timed.
+The first form also applied to private turns, where one example then changed which others were read. A test of their sum found that. They drop such a gradient themselves.
 
-**Test of that limit.** `test_example_with_a_non_finite_gradient_is_skipped` in `tests/tasks/test_non_finite_losses.py` is expected to fail.
+**Limits.** With early updates or a preconditioned optimizer, the layers that precede the first non-finite gradient can receive that batch twice. Pretrained models are not checked, because their loss is a cross-entropy and the
+check stalls an accelerator. A NaN input in a turn's first batch leaves Muon without whitening for that turn.
+
+**Test.** `tests/tasks/test_non_finite_losses.py`.
