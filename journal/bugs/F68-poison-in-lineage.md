@@ -140,15 +140,15 @@ On the check's task, these are the 5%, 50% and 95% quantiles of the rise in loss
 | 235 ascents | 1.3, 2.4, 4.5 | 1.0, 1.9, 3.5 |
 | 261 stale ascents | 0.2, 1.5, 3.3 | -0.3, 0.9, 1.9 |
 
-The least harmful stale ascent lowered the loss at both points. A limit that refuses it would refuse about half of the short honest turns, although these have no skew.
+The table omits the ascents that were refused for `harm`. The lowest stale one had -0.9 at the midpoint, and a limit that refuses it would refuse over half of the short honest turns, although these have no skew.
 
 **What failed,** in replays of the tuning seeds:
 
 | Attempt | Result |
 |---|---|
-| 1,024 examples, and a limit of 1 | Stale ascents on the check's task fell from 49% to 35%. Honest refusals rose from 6% to 11% with AdamW, and from 4% to 12% with noisy labels. |
+| 1,024 examples, a limit of 1, and half the credit for the slope | Stale ascents on the check's task fell from 49% to 35%. Honest refusals rose from 6% to 11% with AdamW, and from 4% to 12% with noisy labels. |
 | The delta's cosine with a recent version's offset from their mean | It separates fresh ascents on the check's task, at 0.03 or more against at most 0. With AdamW and Muon, honest turns have the positive cosines. |
-| Compressed losses at a steered rate too | Wrong labels passed 5% instead of 27%. But honest turns on noisy labels lower the confidence, and 27% of them were refused instead of 9%, both with half the penalty at the cap. |
+| Compressed losses at a steered rate too | Honest turns on noisy labels lower the confidence, and 27% of them were refused instead of 9%, both with half the penalty at the cap. |
 | Half the penalty at the cap, and less credit for the slope ([F1580](../bounded-gate.md#refusals-at-the-cap-f1580-open)) | Honest refusals under `whitened-muon` fell from 26% to 9%, and from 17% to 6%. Its stale ascents passed 16% instead of 7%, and padded averaging on noisy labels 60% instead of 32%. |
 
 **Tests.** `tests/validation/test_late_ascents.py`, with the expected failures. Two cases of the table in the previous section now pass: noise at 0.3 on the classifier, and the negated turn on the autoencoder.
