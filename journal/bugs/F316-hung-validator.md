@@ -30,7 +30,7 @@ noticed only once this validator's gates stop too.
 **Symptom and cause.** With 6 s per read on the auditing validator's disk, 3 versions followed in 50 s beside a healthy
 validator. Its jobs made progress, and only an audit backlog moved gates.
 
-**Fix.** The leader times each validator's last two gates (`scheduling/gate_durations.py`). If both exceed the interval
+**Fix.** The leader times each validator's last two gates (`scheduling/job_durations.py`). If both exceed the interval
 between versions and 4 s, a validator without recent gates gets the next two. Jobs stay with that one only if it is over
 four times as fast. The reproduction then gave 33 versions in 50 s, and its control 57.
 

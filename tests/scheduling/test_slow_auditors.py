@@ -1,4 +1,4 @@
-"""Gates stay on one validator, so nothing measures the validator that audits."""
+"""F1788: gates stay on one validator, so they do not measure the validator that audits."""
 
 import pytest
 
@@ -8,8 +8,9 @@ from mirelay.scheduling.jobs import JobTable
 from tests.scheduling.harness import Harness
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F1788: only gates are timed")
-def test_audits_leave_a_slow_validator_that_gets_no_gates():
+@pytest.mark.parametrize(("durations_s", "expected_index"), [((40, 40), 0), ((40, 1), 1)])
+def test_audits_leave_a_slow_validator_that_gets_no_gates(durations_s, expected_index):
+    """The first audit of a block computes a gradient."""
     harness = Harness(0, gate_timeout_ms=600_000, max_audit_backlog=50)
     table, time_ms, turns = JobTable(harness.state), harness.state.time_ms, []
 
@@ -26,7 +27,8 @@ def test_audits_leave_a_slow_validator_that_gets_no_gates():
         run_job(0, f"gate-{turn.turn_id}", 1)
         harness.report_gate(turn, commands.GateDecision.ACCEPT, 0)
         turns.append(turn)
-    for turn in turns[:2]:
-        run_job(1, f"audit-{turn.turn_id}", 40)
+    for turn, duration_s in zip(turns[:2], durations_s, strict=True):
+        run_job(1, f"audit-{turn.turn_id}", duration_s)
         harness.report_audit(turn)
-    assert [index for index in (1, 0) if table.take_job(index, time_ms, [JobKind.AUDIT])] == [0]
+    indexes = [index for index in (1, 0) if table.take_job(index, time_ms, [JobKind.AUDIT])]
+    assert indexes == [expected_index]

@@ -23,7 +23,7 @@ from mirelay.protocol.api import MAX_WAIT_MS, Job, JobKind
 from mirelay.protocol.commands import VoidTurn
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.records import Challenge, Turn, UnconfirmedFinding
-from mirelay.scheduling.gate_durations import GateDurations
+from mirelay.scheduling.job_durations import JobDurations
 
 # The chain waits for a gate, so any validator may take one that stays unclaimed for this long.
 GATE_RESERVATION_MS = 250
@@ -57,7 +57,7 @@ class JobTable:
         self._job_states: dict[str, _JobState] = {}
         self._last_poll_ms: dict[int, int] = {}
         self._start_ms = self._last_contact_ms = state.time_ms
-        self._gate_durations = GateDurations()
+        self._durations = {JobKind.GATE: JobDurations(), JobKind.AUDIT: JobDurations()}
 
     def list_online_validators(self, time_ms: int) -> set[int]:
         return {
@@ -162,8 +162,8 @@ class JobTable:
             indexes |= audit_indexes  # It may not have found this leader yet.
         indexes = indexes - job_state.earlier_indexes or indexes
         interval_ms = state.parameters.turn_duration_ms // state.parameters.pipeline_depth
-        limit_ms, gates = max(interval_ms, _VALIDATOR_TIMEOUT_MS), self._gate_durations
-        indexes -= gates.find_slow_validators(
+        limit_ms = max(interval_ms, _VALIDATOR_TIMEOUT_MS)
+        indexes -= self._durations[JobKind.GATE].find_slow_validators(
             indexes, time_ms, limit_ms, tries_unmeasured=job.kind is JobKind.GATE
         )
         if job.kind is JobKind.GATE:  # The latest auditor has a recent gradient too.
@@ -171,9 +171,12 @@ class JobTable:
         if job.kind is not JobKind.AUDIT:
             indexes = indexes - audit_indexes or indexes
             return validator_index in (indexes - gate_indexes or indexes)
+        # At the limit the chain has stopped, so a slow audit or a second gradient delays nothing.
+        if not (is_full := len(state.unaudited_turns) >= state.parameters.max_audit_backlog):
+            indexes -= self._durations[JobKind.AUDIT].find_slow_validators(
+                indexes, time_ms, limit_ms, tries_unmeasured=True
+            )
         if (owner_index := auditors.get(_get_audit_block(job.turn))) in indexes:
-            # At the limit the chain has stopped, so a second gradient delays nothing.
-            is_full = len(state.unaudited_turns) >= state.parameters.max_audit_backlog
             return validator_index in (indexes if is_full else {owner_index})
         if 2 * len(state.unaudited_turns) <= state.parameters.max_audit_backlog:
             indexes = indexes - gate_indexes or indexes
@@ -205,9 +208,11 @@ class JobTable:
         for job_id, item in previous_states.items():
             if item.job.kind is JobKind.EVALUATION and job_id not in self._job_states:
                 self._keep_queue_time(item)
-            is_measured = item.job.kind is JobKind.GATE and job_id not in self._job_states
+            is_measured = item.job.kind in self._durations and job_id not in self._job_states
             if is_measured and item.validator_index is not None:
-                self._gate_durations.record_gate(item.validator_index, item.changed_ms, time_ms)
+                self._durations[item.job.kind].record_job(
+                    item.validator_index, item.changed_ms, time_ms
+                )
         online_indexes = self.list_online_validators(time_ms)
         for job_state in self._job_states.values():
             terms = self._state.get_terms(job_state.job.turn)

@@ -74,7 +74,10 @@ def train_reference_turn(
     parent_version: int,
     on_step: Callable[[], None] = lambda: None,
 ) -> ReferenceTurn | None:
-    """Train `step_count` steps with fixed seeds. Return None if that fails on `parent`."""
+    """Train up to `step_count` steps with fixed seeds. Return None if that fails on `parent`.
+
+    It reads each example once, because the harm of memorizing them would excuse any submission.
+    """
     order = np.random.default_rng(0).permutation(len(secret_data))
     held_out, indices = np.split(order, [_HELD_OUT_COUNT])
     indices = indices[: limits.step_count * recipe.batch_size]
@@ -82,7 +85,7 @@ def train_reference_turn(
         with start_recipe_session(
             runner, recipe, parent, secret_data, indices, seed=0, metric=metric
         ) as session:
-            while session.step_count < limits.step_count:
+            for _ in range(math.ceil(len(indices) / recipe.batch_size)):
                 on_step()
                 run_recipe_step(session, recipe, parent_version)
             child = session.get_live_weights().copy()

@@ -1,27 +1,29 @@
-"""Finds the validators whose gates delay the chain (journal/bugs/F316-hung-validator.md)."""
+"""Finds the validators whose jobs delay the chain (journal/bugs/F316-hung-validator.md)."""
 
 from collections import defaultdict, deque
 
-_SAMPLE_COUNT = 2  # One gate can be slow because of its submission or an empty cache.
+_SAMPLE_COUNT = 2  # One job can be slow because of its submission or an empty cache.
 _MAX_SAMPLE_AGE_MS = 3_600_000
 _MIN_SLOWDOWN_FACTOR = 4  # A gate reads 128 to 512 examples.
 
 
-class GateDurations:
+class JobDurations:
+    """Of one kind of job."""
+
     def __init__(self) -> None:
         self._samples: dict[int, deque[tuple[int, int]]] = defaultdict(
             lambda: deque(maxlen=_SAMPLE_COUNT)
         )
 
-    def record_gate(self, validator_index: int, start_ms: int, end_ms: int) -> None:
+    def record_job(self, validator_index: int, start_ms: int, end_ms: int) -> None:
         self._samples[validator_index].append((start_ms, end_ms))
 
     def find_slow_validators(
         self, indexes: set[int], time_ms: int, limit_ms: int, *, tries_unmeasured: bool
     ) -> set[int]:
-        """Return those whose latest gates exceed `limit_ms`, and far exceed those of another.
+        """Return those whose latest jobs exceed `limit_ms`, and far exceed those of another.
 
-        With `tries_unmeasured`, a validator without enough recent gates counts as fast.
+        With `tries_unmeasured`, a validator without enough recent jobs counts as fast.
         """
         durations_ms = {}
         for index in indexes:
