@@ -91,8 +91,16 @@ can still be misled by a server that is revoked after that.
 
 The expected failure is replaced by `test_isolated_newcomer_gets_no_receipt_or_turn_from_a_revoked_server`.
 
-## Still open: a client that is already running
+## A client that is already running
 
-A model-run reading of this entry named that last case, and it now has a reproduction. A client meets a majority, replica 2 is replaced, and the other two stop. A server with the revoked certificate then gives the client a receipt for a request that no ledger has.
-Nothing was tried. Contact that expires would only shorten the exposure. Confirming each receipt with a majority would end it, for one more round trip to two replicas a request.
-`test_running_client_gets_no_receipt_from_a_server_that_was_revoked_since` is expected to fail.
+A model-run reading of this entry named that last case. A client meets a majority, replica 2 is replaced, and the other two stop. A server with the revoked certificate then gave the client a receipt for a request that no ledger has.
+
+**Fix.** After a receipt, the client asks a majority for its status again. If it learns of a revocation, it repeats the request, which is idempotent. Without a majority, it reports the outcome as unknown.
+Contact that expires would only have shortened the exposure. Reading the entry from a second replica would wait for that one to apply it, and can be 1 MB.
+
+**Cost.** One status request to each replica for each redemption, withdrawal, challenge, `leave` and request of the operator, and one more round trip.
+
+**What remains.** Reads, polls, `join_queue`, `submit_turn` and `withdraw_turn` are not confirmed. By the argument above, that client receives the same bytes from a revoked server as from an honest replica that forwards its calls,
+and confirming them would end the turn of every member that reaches only one replica. A false ticket or turn moves no credits, but the revoked server receives its delta.
+
+**Test.** `test_running_client_gets_no_receipt_from_a_server_that_was_revoked_since`, which is expected to fail for a ticket.

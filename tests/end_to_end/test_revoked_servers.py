@@ -13,7 +13,7 @@ from mirelay.client.restores import find_restored_urls
 from mirelay.operator.recovery.replacement import replace_replica
 from mirelay.protocol.api import INDEX_HEADER, ReplicaStatus
 from mirelay.protocol.checkpoints import HASH_HEADER
-from mirelay.protocol.commands import SetPaused
+from mirelay.protocol.commands import JoinQueue, SetPaused
 from mirelay.protocol.network import Role
 from mirelay.protocol.records import Receipt
 from mirelay.protocol.tls_contexts import create_public_server_context
@@ -114,11 +114,21 @@ async def test_one_certificate_cannot_answer_for_other_replicas(start_network):
         await server.close()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="F20: contact with a majority never expires"
+@pytest.mark.parametrize(
+    "operation",
+    [
+        SetPaused(True),
+        pytest.param(
+            JoinQueue(),
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="F20: a turn needs no majority"
+            ),
+        ),
+    ],
+    ids=["operator", "ticket"],
 )
 async def test_running_client_gets_no_receipt_from_a_server_that_was_revoked_since(
-    start_network, tmp_path
+    start_network, tmp_path, operation
 ):
     network = await start_network(3)
 
@@ -139,4 +149,4 @@ async def test_running_client_gets_no_receipt_from_a_server_that_was_revoked_sin
         )
         async with server:
             with pytest.raises(NetworkUnavailableError):
-                await client.submit_request(network.operator.key, SetPaused(True))
+                await client.submit_request(network.operator.key, operation, timeout_s=2)

@@ -92,9 +92,10 @@ class BaseClient:
         self._has_checkpoint_file = checkpoint_file is not None
         # Until a majority has answered, reads are unconfirmed: their server may have a revoked key.
         # A validator asks all replicas anyway, and plain HTTP has no certificate to revoke.
-        self.has_majority_contact = (
-            is_internal or self.replica_count == 1 or not invite.urls[0].startswith("https:")
+        self._needs_majority_contact = (
+            not is_internal and self.replica_count > 1 and invite.urls[0].startswith("https:")
         )
+        self.has_majority_contact = not self._needs_majority_contact
         self._allows_unconfirmed_start = allows_unconfirmed_start
         self._membership = Membership(invite.urls, is_internal, on_urls_changed, generation_file)
         self._genesis: Genesis | None = None
@@ -179,15 +180,22 @@ class BaseClient:
 
     async def require_majority_contact(self, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
         """Wait until `has_majority_contact` is set, or raise `NetworkUnavailableError`."""
+        if not self.has_majority_contact:
+            await self._renew_majority_contact(timeout_s)
+
+    async def _renew_majority_contact(self, timeout_s: float) -> None:
+        """Afterwards, `generations` has every revocation that preceded this call."""
         attempt_timeout_s = _ANNOUNCEMENT_TIMEOUT_S
         try:
             async with asyncio.timeout(timeout_s):
-                while not self.has_majority_contact:
-                    await asyncio.sleep(attempt_timeout_s / 16)
-                    await self._check_announcements(attempt_timeout_s)
+                while True:
+                    has_majority = await self._check_announcements(attempt_timeout_s)
                     if self._membership.is_outdated:  # The majority may have other addresses.
                         with contextlib.suppress(NetworkUnavailableError):
                             await self.get_network()
+                    if has_majority:
+                        return
+                    await asyncio.sleep(attempt_timeout_s / 16)
                     attempt_timeout_s = min(2 * attempt_timeout_s, MAX_SILENCE_TIMEOUT_S)
         except TimeoutError:
             raise NetworkUnavailableError(
@@ -195,7 +203,7 @@ class BaseClient:
                 f"{timeout_s:g} s, so the reachable ones may be outdated or revoked."
             ) from None
 
-    async def _check_announcements(self, timeout_s: float = _ANNOUNCEMENT_TIMEOUT_S) -> None:
+    async def _check_announcements(self, timeout_s: float = _ANNOUNCEMENT_TIMEOUT_S) -> bool:
         """Any one server may have a revoked key, so hear from a majority before trusting one."""
         current_count = 0
         tasks = [
@@ -217,7 +225,9 @@ class BaseClient:
             await asyncio.gather(*tasks, return_exceptions=True)
         if self._membership.may_lack_revocations:
             await self.learn_revocations()
-        self.has_majority_contact |= 2 * current_count > self.replica_count
+        has_majority = 2 * current_count > self.replica_count
+        self.has_majority_contact |= has_majority
+        return has_majority
 
     async def learn_revocations(self) -> int:
         """Ask every replica, since any one may have a revoked key. Return how many answered."""

@@ -46,7 +46,7 @@ from mirelay.protocol.api import (
     ValidatorProblem,
 )
 from mirelay.protocol.checkpoints import LedgerPosition
-from mirelay.protocol.commands import Request
+from mirelay.protocol.commands import REQUEST_DECODER, JoinQueue, Request, SubmitTurn, WithdrawTurn
 from mirelay.protocol.entries import LedgerEntry, StoredEntry, decode_entry
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.lenient_json import LenientDecoder
@@ -310,7 +310,21 @@ class NetworkClient(BaseClient):
     async def submit_signed(
         self, message: SignedMessage, *, timeout_s: float | None = None
     ) -> Receipt:
-        """Commit `message` at most once. A refusal is raised, also one that the ledger recorded."""
+        """Commit `message` at most once. A refusal is raised, also one that the ledger recorded.
+
+        Unless it concerns only taking a turn, a majority must then know no revocation that
+        this client lacked, because the receipt may be from the revoked server.
+        """
+        while True:
+            generations = self.generations.copy()
+            receipt = await self._fetch_receipt(message, timeout_s)
+            if not self._needs_majority_contact or _is_turn_request(message):
+                return receipt
+            await self._renew_majority_contact(self._timeout_s if timeout_s is None else timeout_s)
+            if self.generations == generations:
+                return receipt
+
+    async def _fetch_receipt(self, message: SignedMessage, timeout_s: float | None) -> Receipt:
         call = ApiCall(
             "POST",
             "/v1/requests",
@@ -439,3 +453,10 @@ class NetworkClient(BaseClient):
     ) -> T:
         decode = create_json_decoder(response_type)
         return await self._execute_call(ApiCall("GET", path, decode, is_immutable=is_immutable))
+
+
+def _is_turn_request(message: SignedMessage) -> bool:
+    """Polls reveal their outcome, and must work for a member that reaches only one replica."""
+    return isinstance(
+        REQUEST_DECODER.decode(message.payload), JoinQueue | SubmitTurn | WithdrawTurn
+    )
