@@ -17,8 +17,10 @@ revocation after `--keep-keys` or a disk snapshot. The printed remedies name `re
 and the operator's copy never starts. [F853](F853-restore-loses-revocation.md) had rejected `issued-validators.json`, because it also records a
 replacement that never committed. But the operator wanted that key revoked too, and the command names the validator to replace.
 
-**What remains.** If the operator skips `reissue-keys`, by `--keep-keys` or an unnoticed snapshot, a revoked validator is valid until
-`accept-restore`, and a revoked replica until it is replaced again. A discarded key could cost the ledger its majority.
+**Replicas, without `reissue-keys`.** After `--keep-keys` or an unnoticed snapshot, `accept-restore` said nothing of a replica's lost revocation. It now gives that replica a discarded key too, if the others are a healthy majority
+and its successor does not run. Otherwise the key would stop the ledger or the successor, so the command names the replica and says that its earlier keys are valid.
+
+**What remains.** No rule can revoke a key before `accept-restore`. The restored replicas have exactly the disks and keys that they had before the revocation, when they had to admit it, and only the operator's directory knows better.
 
 **Cost.** Both commands read the log once more. After `--keep-keys`, a validator whose replacement was lost is absent until it is replaced again.
 

@@ -12,11 +12,14 @@ edited since, and prints every address.
 
 **Rejected.** Rewriting the file: on one machine it is the revoked replica's own, whose supervisor would then take the successor's ports.
 
-**What remains.** A move that 0.4.0 or another copy of the operator's directory made is not recorded. The printed addresses show it.
+**Moves without that record.** A directory that has reached the network since a move by 0.4.0, or by another copy, has the successor's generation and public URL. If `replica-N/` still has an earlier URL, `reissue-keys` takes the host and port from there.
+It keeps `internal_port`, which clients do not learn, and which it writes into all peers anyway.
+
+**What remains.** A copy that has not reached the network since the move is byte for byte one of a network without that move, and the command runs offline. The printed addresses show it.
 
 **Cost.** One more file in the operator's directory for each replaced replica.
 
-**Test.** `test_reissued_replica_keeps_its_newest_address` in `tests/end_to_end/test_recovery_keys.py`. Its remainder has the expected failure of that file.
+**Test.** `test_reissued_replica_keeps_its_newest_address` in `tests/end_to_end/test_recovery_keys.py`. `test_other_operator_directory_reissues_the_newest_address` has the other moves, and the expected failure.
 
 **What failed.** The first version ignored the record if the file had a later generation. An independent, model-run test showed that a `reissue-keys` that was never deployed
 leaves such a file. The record now also has the file's generation.

@@ -7,6 +7,8 @@ import sys
 
 import pytest
 
+from mirelay.client.confirmed_reads import confirm_current_view
+from mirelay.client.network_client import NetworkClient
 from mirelay.operator.administration import Operator
 from mirelay.operator.configuration.layout import SIGNING_KEY_FILE
 from mirelay.operator.recovery.replacement import replace_replica
@@ -22,6 +24,7 @@ from tests.end_to_end.test_revocation import poll_as_validator
 from tests.support.commands import run_mirelay_json, run_mirelay_process
 from tests.support.known_bugs import expect_failure
 from tests.support.restores import back_up_network, restore_network
+from tests.support.waiting import TIMEOUT_S
 
 
 @pytest.mark.parametrize("replica_count", [1, 3])
@@ -153,27 +156,41 @@ async def test_reissued_replica_keeps_its_newest_address(
         assert config.replicas[2].internal_url.endswith(f"{config.host}:{config.internal_port}")
 
 
-@expect_failure("F1713: a restore that keeps the keys loses a later revocation of a replica")
-async def test_restore_without_new_keys_keeps_a_replica_revoked(start_network, tmp_path):
+@pytest.mark.parametrize(
+    "is_accepted",
+    [True, pytest.param(False, marks=expect_failure("F1713: no restored file has the revocation"))],
+)
+async def test_restore_without_new_keys_keeps_a_replica_revoked(
+    start_network, tmp_path, is_accepted
+):
     network = await start_network(3)
     await back_up_network(network)
     network.cluster.kill_node(Role.REPLICA, 2)
     await replace_replica(network.operator, 2, tmp_path / "new", {})
     await restore_network(network)
-    await network.operator.accept_restore()
+    if is_accepted:
+        await network.operator.accept_restore()
     directory = network.cluster.layout.get_node_directory(Role.REPLICA, 2)
-    async with network.operator.connect() as client:
+    async with NetworkClient(network.invite, timeout_s=TIMEOUT_S) as client:
+        await confirm_current_view(client)
         keys = {member.public_key for member in (await client.get_network()).members}
     assert load_key(directory / SIGNING_KEY_FILE).public_key not in keys
 
 
-@expect_failure("F1773: only the directory that ran the replacement records its address")
-async def test_other_operator_directory_reissues_the_newest_address(start_network, tmp_path):
+@pytest.mark.parametrize(
+    "has_connected",
+    [True, pytest.param(False, marks=expect_failure("F1773: that copy lacks the address"))],
+)
+async def test_other_operator_directory_reissues_the_newest_address(
+    start_network, tmp_path, has_connected
+):
     network = await start_network(3)
     layout = network.cluster.layout
     shutil.copytree(layout.directory, tmp_path / "copy", ignore=shutil.ignore_patterns("data"))
     network.cluster.kill_node(Role.REPLICA, 2)
     address = {"host": "127.0.0.9", "port": 7001, "internal_port": 7002}
     await replace_replica(network.operator, 2, tmp_path / "new", address)
+    if has_connected:
+        await Operator.load(tmp_path / "copy").set_paused(True)
     members = Operator.load(tmp_path / "copy").reissue_keys().values()
     assert "https://127.0.0.9:7001" in {member.url for member in members}

@@ -13,7 +13,7 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.account import fetch_account_status, join_network
 from mirelay.contributor.state import StateDirectory
 from mirelay.operator.administration import Operator
-from mirelay.operator.recovery import replacement
+from mirelay.operator.recovery import remaining_majority
 from mirelay.operator.recovery.replacement import replace_replica, replace_validator
 from mirelay.operator.recovery.replacement_plan import ReplacementError
 from mirelay.protocol import commands, events
@@ -135,7 +135,7 @@ async def test_replacement_keeps_the_majority_and_resumes_with_the_same_key(
     operator, output_directory = network.operator, tmp_path / "new"
     network.cluster.kill_node(Role.REPLICA, 2)
     with monkeypatch.context() as patch:
-        patch.setattr(replacement, "MAJORITY_TIMEOUT_S", 0.0)
+        patch.setattr(remaining_majority, "MAJORITY_TIMEOUT_S", 0.0)
         with pytest.raises(ReplacementError, match=r"stop the ledger.*replica 2 is unreachable"):
             await replace_replica(operator, 1, output_directory, {})
     with pytest.raises(ReplacementError, match="no replica 3"):

@@ -21,7 +21,9 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.operator.configuration.layout import CONFIG_FILE
 from mirelay.operator.configuration.node_files import PRIVATE_FILE_MODE
 from mirelay.operator.monitoring.health import fetch_replica_health, get_majority_count
+from mirelay.operator.recovery.remaining_majority import fetch_majority_problems
 from mirelay.operator.recovery.replaced_addresses import (
+    apply_learned_url,
     apply_recorded_address,
     get_configured_address,
 )
@@ -85,7 +87,7 @@ def reissue_member_keys(
 async def commit_reissued_keys(
     client: NetworkClient, operator_key: SigningKey, operator_directory: Path
 ) -> None:
-    """Commit the keys under which the replicas run, and repeat the lost revocations of validators.
+    """Commit the keys under which the replicas run, and repeat the lost revocations.
 
     A validator whose directory was absent, or that was replaced since, gets a discarded key.
     """
@@ -100,7 +102,7 @@ async def commit_reissued_keys(
         )
         epoch = 0
     issued = {role: _load_issued_generations(operator_directory, role) for role in Role}
-    successors = []
+    successors, revived_replicas = [], []
     for member in members:
         issued_generation = issued[member.role][member.index]
         is_replaced = issued_generation > max(member.generation, epoch)
@@ -114,15 +116,49 @@ async def commit_reissued_keys(
                     "replicas, and repeat the recovery from `mirelay network reissue-keys` on."
                 )
             successors.append(reissued.get((member.role, member.index), _revoke_key(member, epoch)))
+        elif is_replaced:
+            revived_replicas.append(member)
+    successors += await _plan_replica_revocations(client, revived_replicas, issued[Role.REPLICA])
     for successor in successors:
         await client.submit_request(operator_key, ReplaceMember(successor))
 
 
+async def _plan_replica_revocations(
+    client: NetworkClient, members: list[Member], issued_generations: Counter[int]
+) -> list[Member]:
+    """Discard the keys of `members`, unless that stops a running successor or the ledger."""
+    if not members:
+        return []
+    running = await _fetch_running_generations(client)
+    revocable_ids = {
+        item.index for item in members if running[item.index] < issued_generations[item.index]
+    }
+    if await fetch_majority_problems(client, revocable_ids):
+        revocable_ids.clear()
+    for member in members:
+        _logger.warning(
+            "Replica %d needs `mirelay network replace` again. Its earlier keys are %s.",
+            member.index,
+            "revoked" if member.index in revocable_ids else "valid until then",
+        )
+    return [
+        _revoke_key(item, max(issued_generations[item.index], int(time.time())) + 1)
+        for item in members
+        if item.index in revocable_ids
+    ]
+
+
 async def _is_deployed(client: NetworkClient, epoch: int) -> bool:
+    count = sum(item >= epoch for item in (await _fetch_running_generations(client)).values())
+    return count >= get_majority_count(client.replica_count)
+
+
+async def _fetch_running_generations(client: NetworkClient) -> Counter[int]:
     replicas = await fetch_replica_health(client, range(client.replica_count))
     statuses = [item.status for item in replicas if item.status]
-    count = sum(item.replica_generations.get(item.replica_id, 0) >= epoch for item in statuses)
-    return count >= get_majority_count(client.replica_count)
+    return Counter(
+        {item.replica_id: item.replica_generations.get(item.replica_id, 0) for item in statuses}
+    )
 
 
 def _revoke_key(member: Member, generation: int) -> Member:
@@ -143,9 +179,10 @@ def _load_configs(
 ) -> dict[Path, NodeConfig]:
     """Every replica's is required, and comes in the order of the ids."""
     configs: dict[Path, NodeConfig] = {}
-    for index in range(len(invite.urls)):
+    for index, url in enumerate(invite.urls):
         path = network_directory / f"{Role.REPLICA}-{index}" / CONFIG_FILE
-        configs[path] = apply_recorded_address(operator_directory, load_config(path, ReplicaConfig))
+        replica = apply_recorded_address(operator_directory, load_config(path, ReplicaConfig))
+        configs[path] = apply_learned_url(operator_directory, replica, url)
     for path in sorted(network_directory.glob(f"{Role.VALIDATOR}-*/{CONFIG_FILE}")):
         configs[path] = load_config(path, ValidatorConfig)
     for path, config in configs.items():

@@ -7,6 +7,7 @@ from urllib.parse import urlsplit
 import msgspec
 from msgspec.structs import replace
 
+from mirelay.client.generation_file import GenerationFile
 from mirelay.operator.configuration.layout import CONFIG_FILE
 from mirelay.operator.configuration.specification import ReplicaSpecification
 from mirelay.protocol.config_files import ConfigError, load_config
@@ -53,8 +54,33 @@ def apply_recorded_address(operator_directory: Path, config: ReplicaConfig) -> R
     )
     if is_edited or not is_outdated:
         return config
-    address, peers = move.address, list(config.replicas)
-    peers[config.index] = Peer(address.internal_url, move.generation)
+    return _move_config(config, move.address, move.generation)
+
+
+def apply_learned_url(operator_directory: Path, config: ReplicaConfig, url: str) -> ReplicaConfig:
+    """Follow a move that another directory or release made, and that this one knows as `url`.
+
+    Clients learn no `internal_port`. Any free one works, because all peers get the new one.
+    """
+    file, address = GenerationFile(operator_directory), get_configured_address(config)
+    generation = file.load_generations()[config.index]
+    if (
+        generation <= max(config.generation, config.replicas[config.index].generation)
+        or address.url not in file.earlier_urls.load_urls().get(config.index, ())
+        or address.url == url
+    ):
+        return config
+    parts = urlsplit(url)
+    bind_host = address.bind_host if address.bind_host in ("0.0.0.0", "::") else None
+    address = replace(address, host=parts.hostname, bind_host=bind_host, port=parts.port)
+    return _move_config(config, address, generation)
+
+
+def _move_config(
+    config: ReplicaConfig, address: ReplicaSpecification, generation: int
+) -> ReplicaConfig:
+    peers = list(config.replicas)
+    peers[config.index] = Peer(address.internal_url, generation)
     return replace(
         config,
         host=address.bind_host or address.host,

@@ -29,6 +29,11 @@ from mirelay.operator.configuration.specification import (
     check_host_encoding,
 )
 from mirelay.operator.monitoring.health import fetch_replica_health, get_majority_count
+from mirelay.operator.recovery.remaining_majority import (
+    MAJORITY_TIMEOUT_S,
+    POLL_INTERVAL_S,
+    fetch_majority_problems,
+)
 from mirelay.operator.recovery.replaced_addresses import record_address
 from mirelay.operator.recovery.replacement_plan import PlanFile, ReplacementError, ReplacementPlan
 from mirelay.operator.threads import run_cancellable_thread
@@ -40,10 +45,6 @@ from mirelay.protocol.signing import SigningKey
 from mirelay.storage.directories import create_temporary_directory, stage_directory
 from mirelay.storage.files import fsync_directory, lock_directory
 from mirelay.storage.keys import load_key
-
-# Longer than an election, which is in progress if the old replica has just failed as the leader.
-MAJORITY_TIMEOUT_S = 5.0
-_POLL_INTERVAL_S = 0.2
 
 
 async def replace_replica(
@@ -312,7 +313,7 @@ async def _deliver_awaited_successor(
                 return
             if time.monotonic() > deadline:
                 break
-            await asyncio.sleep(_POLL_INTERVAL_S)
+            await asyncio.sleep(POLL_INTERVAL_S)
     if plan.is_delivered and not plan.has_key_in(output_directory):
         raise ReplacementError(
             f"The ledger has no leader, so replica {plan.member.index} cannot get a new key, and "
@@ -353,22 +354,11 @@ async def _fetch_statuses(client: NetworkClient) -> list[ReplicaStatus]:
 
 async def _require_remaining_majority(client: NetworkClient, replaced_id: int) -> None:
     """The old replica is fenced at once, and the new one votes only after it has recovered."""
-    other_ids = [index for index in range(client.replica_count) if index != replaced_id]
-    majority_count = get_majority_count(client.replica_count)
-    deadline = time.monotonic() + MAJORITY_TIMEOUT_S
-    while True:
-        replicas = await fetch_replica_health(client, other_ids)
-        problems = [
-            f"replica {item.replica_id} {item.problem}" for item in replicas if item.problem
-        ]
-        if len(other_ids) - len(problems) >= majority_count:
-            return
-        if time.monotonic() > deadline:
-            raise ReplacementError(
-                f"Replacing replica {replaced_id} would stop the ledger: it needs {majority_count} "
-                f"other healthy replicas, but {', '.join(problems)}."
-            )
-        await asyncio.sleep(_POLL_INTERVAL_S)
+    if problems := await fetch_majority_problems(client, {replaced_id}):
+        raise ReplacementError(
+            f"Replacing replica {replaced_id} would stop the ledger: it needs "
+            f"{get_majority_count(client.replica_count)} other healthy replicas, but {problems}."
+        )
 
 
 def _parse_address(member: Member) -> ReplicaSpecification:
