@@ -11,7 +11,14 @@ If reference turns explain it, the ledger sets the turn's `has_waived_bond`, and
 
 **Cost.** That field exists only under rules 5. Under rules 4 every such bond returns, so repeated challenges can delay audits during a window.
 
-**Test.** `tests/validator/test_evidence_terms.py`.
+**Free bonds raised that of others.** A model-run review of the tests suspected it. On a ledger in memory, four challenges with evidence that an older version explains raised the bond to 16 times its size, and all four bonds returned, as often as wanted.
+An author with enough credits could thus price out the challenger of a real backdoor. Under rules 5, such a challenge with a doubled bond now also needs the turn's one waiver, and the ledger dismisses further ones. The same four lose 12 bonds, and 14 at each repetition.
+
+An honest challenger can lose by that only with a `--max-bond` above the default, after the turn's waiver is used, and if the accused turn is not at fault. The evidence of the two is the same, so no rule can refund one and charge the other.
+
+**What remains.** Each turn has its own waiver, so evidence against k turns doubles the bond k times for free, once. Rules 4 keep their behavior.
+
+**Tests.** `tests/validator/test_evidence_terms.py`, and `tests/ledger/test_dormant_bonds.py` with the expected failure.
 
 ## Flush-to-zero
 

@@ -7,7 +7,7 @@ from mirelay.protocol import commands
 from mirelay.protocol.errors import ErrorCode
 from mirelay.protocol.reasons import Reason
 from mirelay.protocol.records import TurnState
-from tests.ledger.driver import DEPOSIT, HOLDER, SUCCESSOR, LedgerDriver, get_refusal_code
+from tests.ledger.driver import DEPOSIT, HOLDER, OPERATOR, SUCCESSOR, LedgerDriver, get_refusal_code
 
 
 @pytest.mark.parametrize(
@@ -47,6 +47,22 @@ def test_only_rules_5_void_a_turn_in_training(rules_version):
     driver.apply(commands.VoidTurn(turn_id := driver.start_turn(), (Reason("outage"),)))
     expected = ("voided", 0, DEPOSIT, 0) if rules_version == 5 else None
     assert driver.get_settlement(turn_id) == expected
+
+
+@pytest.mark.parametrize("rules_version", [4, 5])
+def test_undo_of_an_overturn_can_be_postponed_without_losing_later_turns(rules_version):
+    driver = LedgerDriver.create_funded(rules_version=rules_version)
+    for _ in range(2):
+        driver.report_audit(driver.complete_turn(driver.add_account()))
+    driver.overturn_turn(1)
+    driver.send(OPERATOR, commands.CancelUndo(1))
+    assert (find_submission_blocker(driver.state) is None) == (rules_version == 5)
+    if rules_version == 5:
+        driver.complete_turn(driver.add_account())
+        driver.undo_version(1)
+        driver.report_undo()
+        assert driver.state.head.inverted_version == 1
+        assert driver.state.is_in_lineage(2) and driver.state.is_in_lineage(3)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="F1786: an undo has no timeout")

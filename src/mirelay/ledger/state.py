@@ -18,6 +18,7 @@ from mirelay.protocol.entries import LedgerEntry
 from mirelay.protocol.errors import ErrorBody, ErrorCode, RequestError
 from mirelay.protocol.evaluations import is_evaluated_version
 from mirelay.protocol.network import Genesis, Member, Parameters, RecipeRecord, Role
+from mirelay.protocol.reasons import Reason
 from mirelay.protocol.records import (
     Archive,
     Challenge,
@@ -285,6 +286,17 @@ class LedgerState(Struct, kw_only=True):
     def get_challenges(self, turn_id: int) -> list[Challenge]:
         return [item for item in self.open_challenges.values() if item.turn_id == turn_id]
 
+    def needs_bond_waiver(self, challenge: Challenge, finding: Reason) -> bool:
+        """Whether a challenge that cannot be upheld has burdened others. One of each turn is free.
+
+        It has caused reference turns, or has doubled a bond that was already doubled.
+        """
+        is_doubled = challenge.bond > self.get_terms(self.turns[challenge.turn_id]).challenge_bond
+        return self.rules_version >= 5 and (
+            "has_reference_turns" in finding.values
+            or (finding.code == "dormant_attack" and is_doubled)
+        )
+
     def is_head_or_parent(self, weights_hash: str | None) -> bool:
         """If only the head made a device ready, the fastest downlink would always be first."""
         return any(weights_hash == item.weights_hash for item in self.versions[-2:])
@@ -415,8 +427,7 @@ class LedgerState(Struct, kw_only=True):
             case events.ChallengeSupported(challenge_id=challenge_id):
                 challenge = self.open_challenges[challenge_id]
                 self.open_challenges[challenge_id] = replace(challenge, support=event.suspicion)
-                values = event.suspicion.finding.values
-                if self.rules_version >= 5 and "has_reference_turns" in values:
+                if self.needs_bond_waiver(challenge, event.suspicion.finding):
                     self._update_turn(event.turn_id, has_waived_bond=True)
             case events.ChallengeClosed():
                 self._close_challenge(event)

@@ -132,7 +132,7 @@ async def undo_version(
 @create_operator_command("cancel-undo")
 @click.argument("version", type=POSITIVE_INTEGER)
 async def cancel_undo(operator: Operator, version: int) -> Output:
-    """Retract a pending undo of VERSION, unless a challenge has overturned its turn."""
+    """Retract a pending undo of VERSION. The model keeps that turn, even an overturned one."""
     receipt = await operator.cancel_undo(version)
     return describe_receipt(f"Cancelled the undo of version {version}", receipt)
 

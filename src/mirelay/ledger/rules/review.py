@@ -67,7 +67,10 @@ def report_challenge(
         raise RequestError(
             ErrorCode.STATE_CONFLICT, f"Challenge {report.challenge_id} awaits its confirmation."
         )
-    if not report.is_supported:
+    turn = state.turns[challenge.turn_id]
+    if not report.is_supported or (
+        turn.has_waived_bond and state.needs_bond_waiver(challenge, report.finding)
+    ):
         return close_challenge(challenge, False, (report.finding,))
     suspicion = UnconfirmedFinding(validator_index, report.finding, state.time_ms)
     return [events.ChallengeSupported(challenge.challenge_id, challenge.turn_id, suspicion)]

@@ -48,7 +48,8 @@ def undo_version(state: LedgerState, request: commands.UndoVersion) -> list[Even
 def cancel_undo(state: LedgerState, request: commands.CancelUndo) -> list[Event]:
     if (version := request.version) not in state.pending_undos:
         raise RequestError(ErrorCode.STATE_CONFLICT, f"Version {version} awaits no undo.")
-    if _is_overturned(state, version):
+    # In an open network, the undo blocks all submissions, and `undo_version` can request it again.
+    if _is_overturned(state, version) and (state.rules_version < 5 or state.closure is not None):
         raise RequestError(
             ErrorCode.STATE_CONFLICT,
             f"Version {version} was overturned, so only `mirelay network revert` ends its undo.",
