@@ -27,4 +27,13 @@ second redemption looks like the first one of any other voucher, and withholding
 The manual therefore requires a backup after the last batch of 0.3.0.
 
 A challenger's award from a paid voucher is no longer paid again ([F1703](F1703-voucher-paid-twice-after-loss.md)). Rewards that a restore returns to the pool still are.
-That and the voucher of 0.3.0 have expected failures in `tests/operator/test_payouts.py`.
+
+**The last attempt** withheld from a batch as much as the paid files exceed the ledger. Both expected failures then passed, and 18 earlier tests failed, because honest accounts were no longer paid what they had withdrawn.
+
+**No exact rule exists for the voucher.** In one history, 0.3.0 paid account A from voucher X. In another, it paid A the same amount from rewards, and nobody had redeemed X. A restore loses those entries in both, and B then redeems X and withdraws.
+The ledger, the paid files and the copies in `operator/payouts/` are equal, since 0.3.0 wrote no serial outside the lost entries. B must get nothing in the first history and everything in the second.
+
+**Nor for the pool.** A restored ledger does not know how much was paid from the lost entries, and after an unnoticed rollback not even that any are lost. It reserves the returned rewards for new turns before an export reads any paid file.
+The export can then only pay those confirmed rewards, which exceeds the funding, or leave honest work unpaid. It pays them, and reports the excess of each account, which the operator can subtract from the next funding.
+
+**Tests.** Both have expected failures in `tests/operator/test_payouts.py`. The test between them is the second history.

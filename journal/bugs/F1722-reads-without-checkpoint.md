@@ -1,4 +1,4 @@
-# F1722: a client without a checkpoint sees versions go backward (open)
+# F1722: a client without a checkpoint sees versions go backward (open, no fix is possible)
 
 **Found by** a model-run reading of the journal (U21).
 
@@ -6,6 +6,8 @@
 
 **Cause.** Each replica answers reads from its own state, and such a request says nothing of what its client has seen.
 
-**Tried.** Nothing. Forwarding these reads to the leader would fix it, but would put every anonymous read on the leader, and end them during an outage.
+**No rule can fix it and keep the promises.** Take a follower that is cut off at version 5. In one history, the majority stops there. In another, it commits version 6, and a client reads that. The follower then gets the same request without a checkpoint in both.
+It must answer in the first, because reads continue without a majority, and must not in the second. Forwarding to the leader, or a lease from it, changes nothing while it is cut off.
+Refusing all such requests would end `curl`, the dashboard's first read and every new client's in each outage, and a cookie does not reach another replica's host. The checkpoint is that missing information.
 
 **Test.** `tests/end_to_end/test_reads_without_checkpoint.py`, expected to fail.

@@ -1,4 +1,4 @@
-# F1790, replacement: a power loss during `network replace` stops the ledger (open)
+# F1790, replacement: a power loss during `network replace` stops the ledger (open, no safe fix)
 
 **Found by** [the simulator](../deterministic-simulation.md). An independent, model-run test of the operator's tools saw it in 5 of 22 rounds on three real replicas.
 
@@ -6,6 +6,8 @@
 
 **Remedy.** Repeat the command and follow its message. That resumed the ledger each time, without a loss.
 
-**Tried.** No fix. Accepting the old process until the entry is known to be committed would let a revoked key vote, since a rebooted replica may not know of the commit.
+**No safe fix exists.** The entry commits on the two other replicas, and the successor can start only after a person has copied its directory. A power loss in between leaves two rebooted replicas and a third that is down,
+which is the state of [F1789](F1789-reboot-waits-for-all.md). Starting the successor first moves that gap to before the commit, since a replica has only one valid key at a time.
+If only one replica has the entry, it cannot accept the old process either: the other one may have stored it too, and returned with an old disk. The revoked key would then vote.
 
 **Test.** `test_ledger_resumes_after_a_power_loss_during_a_request` in `tests/replica/test_stopped_ledger.py`, expected to fail for a replacement.

@@ -8,6 +8,7 @@
 All replicas and validators get the same inputs in both, so they decide alike. The first must pay at the window's end, because an offline holder is still paid. The second must not, because anyone may challenge within the window.
 
 Stopping time only when several queued devices vanish together has the same flaw. A few accounts could poll once and vanish, again and again, and so withhold every reward of an idle network at no cost.
+Probes from validators at other sites see more outages, but the second history still exists, with only the clients' packets dropped.
 A longer `window_ms` is the operator's remedy.
 
 **Test.** `replica/test_windows.py::test_window_does_not_run_during_an_outage_that_no_probe_detects`, expected to fail.

@@ -320,6 +320,16 @@ def test_voucher_that_format_1_paid_is_not_paid_again(driver):
     assert driver.export_batch(2, [row]).payments == []
 
 
+def test_first_redemption_is_paid_beside_a_row_of_format_1_whose_rewards_were_lost(driver):
+    """The export has the same inputs as in the previous test, so no rule can pass both (F1135)."""
+    row = Payment(1, "pay-01", FIRST.public_key, 5000, "payee", {}, format_version=1)
+    driver.redeem_voucher(SECOND, 5000)
+    driver.withdraw_credits(SECOND, 5000)
+    export = driver.export_batch(2, [row])
+    assert sum_by_account(export.payments) == {SECOND.public_key: 5000}
+    assert export.overpaid_amounts == {FIRST.public_key: 5000}
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="F1135: a restore refills the pool")
 def test_pool_is_not_paid_out_twice(driver):
     driver.send(OPERATOR, commands.FundPool(MAX_REWARD))
