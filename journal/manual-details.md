@@ -134,7 +134,7 @@ A paused process does not, and neither does a time service that steps or slews t
 The rollback can remain undetected, and lose committed entries, if:
 
 - A queue is still delivering the leader's messages from before the snapshot when the restored one's arrive.
-- The peers that it reaches have not heard that clock since they started, or it reboots before it reaches one.
+- The peers that it reaches have not heard that clock since they last rebooted or recovered, or it reboots before it reaches one.
 - The clock lost at most 2 s plus 1% of the time since those peers last heard it, or the hypervisor advances it.
 - The machine led, and was down for less than 3 s or restarted its process before it reached a peer.
 

@@ -43,8 +43,6 @@ it. So an ACTIVE leader writes nonce 0 there, and the disk's last writer counts 
 - A process on B that started with `--trust-disk` is ACTIVE before its `Rejoin` commits. It still requests one, which
   protects every peer that stores it. No fix exists for a peer that was down for B's whole life: for that peer and A, the
   run is identical to one without a move.
-- A configured `write_counter_file` that is copied to B makes B's process ACTIVE without any `Rejoin`. The default is not in
-  the directory.
 
 ## Tests
 
@@ -52,5 +50,13 @@ it. So an ACTIVE leader writes nonce 0 there, and the disk's last writer counts 
 the schedule `moved_replica` failed in 76 of 120 seeds of the consensus simulator (57 lost entries, 19 second leaders), and in
 35 of 96 seeds of the replica simulator. [Results after it](../fault-schedules.md).
 
-The copied counter is still open, and loses a committed entry in the simulator: `test_return_from_a_machine_with_a_copied_counter_loses_no_committed_entry` is expected to fail. Nothing was tried.
-Binding the counter to the kernel's boot id is left to try. The case of `--trust-disk` ended with that option.
+## The copied counter
+
+With a copy of the counter, the moved replica was ACTIVE at once, so no `Rejoin` recorded the move, and the simulator lost a committed entry after its return.
+
+**Fix.** The counter also names the kernel's boot id, and the device and inode of its directory. Another value makes no disk current, so the copy recovers like any moved replica. A copy that contradicts the disk still shows lost writes.
+The boot id alone would miss a move between two directories or containers of one host. The value is a further field of the write id, which 0.4.0 ignores, and not another file, which a copy could omit. A single replica's counter must survive a reboot, and has none.
+
+**Cost.** One `stat` for each write. A counter that was configured on a disk no longer vouches for it after a reboot. A counter of 0.4.0 is trusted until the first write of this release. The case of `--trust-disk` ended with that option.
+
+**Tests.** `tests/end_to_end/test_moved_replica.py` with a copied counter, and the last ones of `tests/consensus/test_write_counter.py`. The simulator's expected failure, which models a host that trusts the copy, now asserts that loss.

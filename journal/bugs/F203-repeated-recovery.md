@@ -24,10 +24,13 @@ replica with B cannot know that without first stopping the majority, the documen
 clients hold checkpoints of A from its first entry on. The two cannot be merged, because each may have a child of the same version.
 One history loses confirmed entries whatever happens, and only the operator knows which payments have left.
 
-**Limit.** A log does not know that its last write is committed. If only that write conflicts, the leader replaces it like any
-uncommitted entry. The backup still has it.
+**The last write.** A log does not know that its last write is committed, so the leader replaced it like any uncommitted entry. But a cold start is unanimous, and the newest log wins it. If the first conflicting entry is a cold start of a later term,
+this log was therefore absent from it, and its end may be committed. The replica now reports two histories, if it was restored, its loss was accepted, or its keys were ever reissued.
+
+The first version had no such condition. It stopped an honest replica in 1 of 300 seeds of each of the schedules `moved_replica` (120) and `salvaged_log` (271), with ends that were never committed.
+A disk that returns after a recovery with `--keep-keys` has the same state as those, so it still drops that write. After a real recovery, such a rare replica waits until its `data/` is moved aside.
 
 **Cost.** One field in the status. The process keeps running, so monitoring must read `network status`.
 
 **Test.** `tests/end_to_end/test_history_conflicts.py`, which also follows the remedy. That the newer backup wins by itself is an expected failure there.
-The limit above, a conflict in only the last write, is known by reading and has no test.
+It also has a backup whose only conflict is its last write. `tests/consensus/test_absent_disks.py` has the returning disk, with an expected failure for `--keep-keys`.

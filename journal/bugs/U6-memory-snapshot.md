@@ -29,9 +29,14 @@ Real processes were tested with a clock that goes back, but no real virtual mach
 
 **Cost.** A machine whose clock stops for over 2 s, as in a suspension, recovers. If another replica of three is down then, the ledger waits for it.
 
-**What remains (F1031).** A peer that has restarted knows nothing of the old clock. It and the restored replica then have exactly the state of a history in which that replica was cut off at the snapshot,
-and in which they must elect a leader. [docs/consensus.md](../../docs/consensus.md#memory-snapshots) lists the other limits. Storing the observed clocks beside the write counter would cover a peer's crash, but not its reboot, and was not built.
+**Restarted peers (F1031).** A peer's new process knew nothing of the old clock. An ACTIVE replica now stores its samples beside its write counter, at each new clock id and every 5 s, and a trusted start reads them.
+They are deleted with the counter, so they always refer to the same local clock. That costs one small write in memory every 5 s.
 
-**Tests.** `tests/consensus/test_memory_snapshots.py`, with one expected failure, and `tests/end_to_end/test_lost_machines.py`.
-A second expected failure there restores a snapshot of 0.5 s within 0.5 s, which is inside the tolerance of 2 s, and loses a committed entry although no peer restarted. Reading the hypervisor's generation id was not tried.
-Queued messages and a hypervisor that advances the clock have no test.
+The schedule `suspension` then raised a false alarm in seed 9. The simulator gave a suspended machine its 2,744 ms back at the next start of its process, which no monotonic clock does, so the schedule now keeps the offset.
+It and `memory_snapshot` passed 300 seeds each, as did the default schedule.
+
+**What remains.** A peer that has rebooted or recovered has no samples. It and the restored replica then have exactly the state of a history in which that replica was cut off at the snapshot, and in which they must elect a leader.
+Samples on disk would need the time that passed during the reboot, which only the wall clock has. A snapshot that is younger than the tolerance of 2 s is likewise equal to a pause of the clock, and no tolerance helps against a shorter one.
+Only the hypervisor knows, and its generation id could not be tried without a virtual machine. [docs/consensus.md](../../docs/consensus.md#memory-snapshots) lists the other limits.
+
+**Tests.** `tests/consensus/test_memory_snapshots.py`, with an expected failure for each of those two cases, and `tests/end_to_end/test_lost_machines.py`. Queued messages and a hypervisor that advances the clock have no test.

@@ -34,6 +34,7 @@ class Machine:
     blobs: set[bytes] = field(default_factory=set)
     counter: WriteId | None = None
     clock: tuple[int, int] | None = None  # Its id and offset, which last as long as `counter`.
+    peer_clocks: dict = field(default_factory=dict)  # They last as long as `clock`.
     write_delay_ms: int = 1
     fetch_delay_ms: int = 1
     log_loss: LogLoss | None = None
@@ -57,7 +58,7 @@ class Process:
         if not is_trusted:
             machine.counter = None
         if not is_trusted or machine.clock is None:
-            machine.clock = (self.boot_nonce, clock_offset_ms)
+            machine.clock, machine.peer_clocks = (self.boot_nonce, clock_offset_ms), {}
         clock_id, self._clock_offset_ms = machine.clock
         cluster.statistics["trusted_starts" if is_trusted else "recovering_starts"] += 1
         self._config = RaftConfig(replica_id, len(cluster.machines), **cluster.config)
@@ -74,6 +75,7 @@ class Process:
             is_restored=is_restored,
             get_wall_time_ms=lambda: cluster.get_wall_time_ms(),
         )
+        self.node.peer_clocks.restore_samples(machine.peer_clocks)
         self.update_limit()
         self._schedule_step(cluster.random.randrange(cluster.tick_interval_ms), self._handle_tick)
 
@@ -107,6 +109,8 @@ class Process:
         if node.is_active:
             self.machine.counter = node.durable_hard_state.write_id
             self.machine.log_loss = None
+            if samples := node.peer_clocks.take_samples(self.now_ms):
+                self.machine.peer_clocks = samples
             cluster.damaged_ids.discard(self.replica_id)
         else:
             self.machine.counter = None

@@ -119,8 +119,8 @@ def test_empty_peer_ends_the_recovery_of_a_move_that_never_completed():
     cluster.wait_for_convergence()
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="F01: no `Rejoin` records the move")
-def test_return_from_a_machine_with_a_copied_counter_loses_no_committed_entry():
+def test_trusting_a_copied_counter_would_lose_a_committed_entry():
+    """No `Rejoin` records such a move, so `WriteCounter` refuses a copy (F01)."""
     cluster, leader_id, (moved_id, lagging_id) = start_cluster()
     cluster.stop_replica(moved_id)
     first_machine = cluster.machines[moved_id]
@@ -132,4 +132,5 @@ def test_return_from_a_machine_with_a_copied_counter_loses_no_committed_entry():
     cluster.stop_replica(leader_id)
     cluster.start_replica(lagging_id)
     switch_machine(cluster, moved_id, first_machine)
-    cluster.run_for(10_000)
+    with pytest.raises(ViolationError):
+        cluster.run_for(10_000)

@@ -11,7 +11,9 @@ from tests.consensus.checker import ViolationError
 from tests.consensus.test_safety import heal_cluster, restart_replica, start_cluster
 
 
-def restore_beside_lagging_peer(restored_id, restarted_ids=(), timerless_ids=(), age_ms=3000):
+def restore_beside_lagging_peer(
+    restored_id, restarted_ids=(), timerless_ids=(), age_ms=3000, loses_samples=False
+):
     """Replicas 0 and 1 commit an entry. One forgets it, and reaches only replica 2."""
     cluster = start_cluster(3, RaftNode)
     cluster.exchange_clocks()
@@ -22,6 +24,8 @@ def restore_beside_lagging_peer(restored_id, restarted_ids=(), timerless_ids=(),
     assert cluster.get_node(0).commit_index == index
     restore_snapshot()
     for replica_id in restarted_ids:
+        if loses_samples:
+            cluster.machines[replica_id].peer_clocks = {}
         restart_replica(cluster, replica_id)
     assert cluster.get_node(restored_id).is_active
     cluster.set_partition([restored_id, 2])
@@ -65,9 +69,15 @@ def test_storing_the_entries_of_an_unconfirmed_leader_is_unsafe():
         restore_beside_lagging_peer(0)
 
 
+@pytest.mark.parametrize("restored_id", [0, 1])
+def test_restore_beside_a_restarted_peer_loses_no_committed_entry(restored_id):
+    restore_beside_lagging_peer(restored_id, restarted_ids=[2])
+
+
 @pytest.mark.xfail(strict=True, raises=ViolationError, reason="F1031: no peer has any evidence")
-def test_restore_beside_a_restarted_peer_loses_no_committed_entry():
-    restore_beside_lagging_peer(1, restarted_ids=[2])
+def test_restore_beside_a_peer_without_its_samples_loses_no_committed_entry():
+    """As if that peer had rebooted and recovered while the restored replica was unreachable."""
+    restore_beside_lagging_peer(1, restarted_ids=[2], loses_samples=True)
 
 
 @pytest.mark.xfail(strict=True, raises=ViolationError, reason="F1031: clocks may differ by 2 s")

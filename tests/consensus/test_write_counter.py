@@ -1,5 +1,7 @@
+import shutil
 import sys
 
+import msgspec
 import pytest
 
 from mirelay.consensus import write_counter
@@ -76,3 +78,34 @@ def test_default_path_requires_a_private_directory(tmp_path, monkeypatch):
     path.parent.chmod(0o777)
     with pytest.raises(PermissionError, match="mode 0700"):
         get_default_counter_path("/data/replica-0")
+
+
+@pytest.mark.parametrize("is_portable", [False, True])
+@pytest.mark.parametrize("difference", ["directory", "boot"])
+def test_copy_confirms_no_disk_unless_it_is_portable(
+    tmp_path, monkeypatch, difference, is_portable
+):
+    path = tmp_path / "first" / "counter"
+    WriteCounter(path, is_portable=is_portable).record_state(RECORDED_STATE)
+    if difference == "directory":
+        path = shutil.copytree(path.parent, tmp_path / "second") / path.name
+    else:
+        monkeypatch.setattr(write_counter, "_BOOT_ID_PATH", tmp_path / "boot_id")
+        (tmp_path / "boot_id").write_text("another boot")
+    counter = WriteCounter(path, is_portable=is_portable)
+    assert counter.is_disk_current(RECORDED_STATE) == is_portable
+    assert not counter.has_lost_writes(RECORDED_STATE)
+
+
+def test_counter_is_compatible_with_earlier_releases(counter_path):
+    record = msgspec.json.decode(counter_path.read_bytes(), type=tuple[int, WriteId | None])
+    assert record == (1, RECORDED_STATE.write_id)
+    counter_path.write_bytes(msgspec.json.encode(record))
+    assert WriteCounter(counter_path).is_disk_current(RECORDED_STATE)
+
+
+def test_peer_clocks_last_until_the_counter_is_cleared(counter_path):
+    WriteCounter(counter_path).record_peer_clocks(samples := {2: (2**64 - 1, 500, 700)})
+    assert WriteCounter(counter_path).load_peer_clocks() == samples
+    WriteCounter(counter_path).clear()
+    assert WriteCounter(counter_path).load_peer_clocks() == {}

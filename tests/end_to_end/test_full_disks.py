@@ -1,19 +1,24 @@
 """A replica with little or no free space."""
 
-import asyncio
+import errno
+import resource
 import shutil
 import sys
+from unittest.mock import Mock
 
-import psutil
 import pytest
 
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
+from mirelay.consensus import write_counter
 from mirelay.protocol.commands import SetPaused
 from mirelay.protocol.errors import ErrorCode
 from mirelay.protocol.network import Role
 from mirelay.replica.blobs import rebuilder
+from mirelay.replica.disk.state_snapshots import StateSnapshots
+from tests.contributor.network import run_network
 from tests.end_to_end import test_archive
+from tests.support.waiting import TIMEOUT_S
 
 network = test_archive.network
 
@@ -36,18 +41,47 @@ async def test_snapshot_is_not_written_into_the_reserve_of_the_log(network, monk
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="prlimit")
-@pytest.mark.xfail(
-    strict=True, raises=NetworkUnavailableError, reason="F1780: a failed write ends the replica"
-)
-async def test_reads_continue_when_no_disk_has_space(start_network):
-    session = await start_network()
-    process = psutil.Process(session.cluster.processes[Role.REPLICA, 0].pid)
-    process.rlimit(psutil.RLIMIT_FSIZE, (0, 0))  # Every write to a file fails.
+@pytest.mark.parametrize("replica_count", [1, 3])
+async def test_reads_continue_when_no_disk_has_space(start_network, replica_count):
+    session, request = await start_network(replica_count), SetPaused(True)
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    pids = [session.cluster.processes[Role.REPLICA, index].pid for index in range(replica_count)]
+    for pid in pids:  # Every write to a file fails.
+        resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, limits[1]))
+    async with NetworkClient(session.invite, timeout_s=TIMEOUT_S) as client:
+        await client.get_head()
+        with pytest.raises(NetworkUnavailableError):
+            await client.submit_request(session.operator.key, request, timeout_s=2)
+        assert (await client.get_head()).version == 0
+        for pid in pids:
+            resource.prlimit(pid, resource.RLIMIT_FSIZE, limits)
+        await client.submit_request(session.operator.key, request)
+
+
+async def test_single_replica_withholds_a_receipt_until_its_counter_has_space(
+    tmp_path, monkeypatch
+):
+    async with run_network(tmp_path, has_validator=False) as network:
+        key, request = network.operator.key, SetPaused(True)
+        await network.client.get_head()
+        with monkeypatch.context() as patch:
+            error = OSError(errno.ENOSPC, "No space left on device")
+            patch.setattr(write_counter, "write_file_atomically", Mock(side_effect=error))
+            with pytest.raises(NetworkUnavailableError):
+                await network.client.submit_request(key, request, timeout_s=1)
+            assert (await network.client.get_head()).version == 0
+        await network.client.submit_request(key, request)
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="F1780: a start writes to the disk")
+def test_replica_opens_its_state_without_space(tmp_path):
+    paths, limits = (
+        (tmp_path / "state", tmp_path / "log"),
+        resource.getrlimit(resource.RLIMIT_FSIZE),
+    )
+    StateSnapshots(*paths).close()
+    resource.setrlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
     try:
-        async with NetworkClient(session.invite, timeout_s=2) as client:
-            await asyncio.gather(
-                client.submit_request(session.operator.key, SetPaused(True)), return_exceptions=True
-            )
-            await client.get_head()
+        StateSnapshots(*paths).close()
     finally:
-        session.cluster.kill_node(Role.REPLICA, 0)
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)

@@ -48,12 +48,13 @@ async def test_newer_backup_wins_by_itself(start_network, tmp_path):
         assert await client.get_receipt(receipt.request_id) == receipt
 
 
+@pytest.mark.parametrize("funding_count", [1, 3])  # With 1, the log does not record the commit.
 async def test_newer_backup_is_kept_and_named_until_the_operator_selects_it(
-    start_network, tmp_path
+    start_network, tmp_path, funding_count
 ):
     network = await start_network(3)
     cluster = network.cluster
-    receipt = await restore_older_then_newer_backup(network, tmp_path)
+    receipt = await restore_older_then_newer_backup(network, tmp_path, funding_count)
     for command in ("status", "accept-restore"):
         arguments = ("network", command, "--directory", network.operator.directory)
         exit_code, *outputs = await run_mirelay_process(*arguments)

@@ -2,20 +2,27 @@
 
 import shutil
 
+import pytest
+
 from mirelay.protocol.api import RecoveryState
 from mirelay.protocol.network import Role
 from tests.end_to_end.test_repair import wait_for_health
 from tests.support.networks import WRITE_COUNTER_FILE
 
 
-async def test_returned_replica_recovers_before_it_votes(start_network, tmp_path):
+@pytest.mark.parametrize("is_counter_copied", [False, True])
+async def test_returned_replica_recovers_before_it_votes(
+    start_network, tmp_path, is_counter_copied
+):
     network = await start_network(3)
     cluster, holder = network.cluster, await network.add_contributor()
     directory = cluster.layout.get_config_path(Role.REPLICA, 0).parent
     counter_path = directory / WRITE_COUNTER_FILE
     cluster.kill_node(Role.REPLICA, 0)
-    old_directory = shutil.copytree(directory, tmp_path / "first-machine")
-    counter_path.unlink()
+    old_directory = directory.rename(tmp_path / "first-machine")
+    shutil.copytree(old_directory, directory)
+    if not is_counter_copied:
+        counter_path.unlink()
     cluster.start_node(Role.REPLICA, 0)
     await wait_for_health(
         network,

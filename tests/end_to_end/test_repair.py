@@ -12,7 +12,7 @@ from mirelay.operator.monitoring.health import fetch_network_health
 from mirelay.protocol.network import Role
 from mirelay.storage.blobs import get_blob_path
 from tests.support.faults import flip_bit
-from tests.support.waiting import TIMEOUT_S, wait_until
+from tests.support.waiting import wait_until
 
 
 def check_blob_files(network, replica_id, blobs):
@@ -52,14 +52,19 @@ async def check_full_disk_recovers(network, holder):
     """A file size limit fails writes as a full disk does, and needs no privileges."""
     cluster = network.cluster
     replica_id = await cluster.wait_until_serving()
-    process = cluster.processes.pop((Role.REPLICA, replica_id))
-    resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (4096, 4096))
+    process = cluster.processes[Role.REPLICA, replica_id]
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (4096, limits[1]))
     await network.pay_turn(holder)
-    assert await asyncio.to_thread(process.wait, TIMEOUT_S) == 1
-    log = cluster.get_log_path(Role.REPLICA, replica_id).read_text()
-    assert "Error: cannot write log" in log
-    cluster.start_node(Role.REPLICA, replica_id)
-    await cluster.wait_until_serving()
+    resource.prlimit(process.pid, resource.RLIMIT_FSIZE, limits)
+    await wait_for_health(
+        network,
+        lambda health: (
+            health.is_healthy and not any(item.lag.entry_count for item in health.replicas)
+        ),
+    )
+    assert process.poll() is None
+    assert "cannot write log" in cluster.get_log_path(Role.REPLICA, replica_id).read_text()
     assert not list(network.get_data_directory(replica_id).root.glob("*.damaged-*"))
 
 

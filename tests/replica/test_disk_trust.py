@@ -88,3 +88,24 @@ def test_write_that_is_lost_during_a_downgrade_is_recorded(log_path, counter, tm
     with closing(SqliteLogStore(log_path)) as log:
         assert not trust.check_disk(log, counter)
     assert read_log_loss(log_path) == LogLoss()
+
+
+@pytest.mark.parametrize("is_moved_back", [False, True])
+def test_single_replica_resumes_only_from_its_intact_original(log_path, counter, is_moved_back):
+    directory, original = DataDirectory(log_path.parent), log_path.read_bytes()
+    corrupt_entry(log_path, 41)
+    with (
+        closing(SqliteLogStore(log_path)) as log,
+        pytest.raises(trust.DataLossError, match="back to"),
+    ):
+        trust.check_only_copy(directory, log, counter)
+    log_path.with_name("log.sqlite.damaged-1").unlink()
+    if is_moved_back:
+        log_path.write_bytes(original)
+    with closing(SqliteLogStore(log_path)) as log:
+        if is_moved_back:
+            trust.check_only_copy(directory, log, counter)
+            assert trust.check_disk(log, counter)
+        else:
+            with pytest.raises(trust.DataLossError):
+                trust.check_only_copy(directory, log, counter)

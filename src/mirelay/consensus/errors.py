@@ -36,5 +36,9 @@ class LogWriteError(RuntimeError):
     """A log write failed and its outcome is unknown. The host must stop."""
 
 
+class LogSpaceError(LogWriteError):
+    """The file system refused the bytes of a write before its sync. It may be repeated."""
+
+
 class LogFormatError(RuntimeError):
     """The log is intact but has an unsupported format version."""

@@ -12,7 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from mirelay.consensus import log_format
-from mirelay.consensus.errors import LogCorruptionError, LogWriteError
+from mirelay.consensus.errors import LogCorruptionError, LogSpaceError, LogWriteError
 from mirelay.consensus.log import (
     HardState,
     LogWrite,
@@ -36,6 +36,9 @@ from mirelay.consensus.log_files import (
 from mirelay.consensus.log_format import LogTail
 from mirelay.consensus.messages import Entry
 from mirelay.storage.files import create_directory
+
+# SQLite reports an exceeded quota or file size limit with the second code.
+_SPACE_ERROR_CODES = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_WRITE)
 
 _logger = logging.getLogger(__name__)
 
@@ -147,7 +150,9 @@ class SqliteLogStore:
                     tail = log_format.append_entries(connection, tail, write.entries)
                     log_format.write_state(connection, write.hard_state, tail)
             except sqlite3.Error as error:
-                raise LogWriteError(f"cannot write log {self.path}: {error}") from error
+                is_full = getattr(error, "sqlite_errorcode", 0) in _SPACE_ERROR_CODES
+                error_type = LogSpaceError if is_full else LogWriteError
+                raise error_type(f"cannot write log {self.path}: {error}") from error
             self._check_file_ids()
             self._index_terms(retained_index, write.entries)
             self._hard_state = write.hard_state

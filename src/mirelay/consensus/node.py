@@ -89,6 +89,7 @@ class RaftNode:
         now_ms: int,
         clock_id: int | None = None,
         is_restored: bool = False,
+        has_reissued_keys: bool = False,
         log_loss: LogLoss | None = None,
         get_wall_time_ms: Callable[[], int] = lambda: 0,
     ) -> None:
@@ -112,6 +113,7 @@ class RaftNode:
             commit_index=hard_state.commit_index,
             is_active=is_disk_trusted,
             is_loss_declared=is_restored or (log_loss is not None and log_loss.is_accepted),
+            has_reissued_keys=has_reissued_keys,
             now_ms=now_ms,
             release_index=max(hard_state.release_index, log.get_last_index() if log_loss else 0),
             log_loss=log_loss,

@@ -10,6 +10,10 @@ from mirelay.consensus.messages import ClockReading, Clocks
 _MAX_RATE_ERROR = 0.01
 _TOLERANCE_MS = 2000  # A live migration can stop a virtual machine's clock briefly.
 _CONFIRMATION_MS = 1000
+_SAMPLE_INTERVAL_MS = 5000  # An older sample lowers the bound by `_MAX_RATE_ERROR` of its age.
+
+# By peer id: the id of its clock, a time of that clock, and the local time of its arrival.
+ClockSamples = dict[int, tuple[int, int, int]]
 
 
 class PeerClocks:
@@ -22,6 +26,19 @@ class PeerClocks:
         self._timely_ms: dict[int, int] = {}  # By clock id: when a message last met its bound.
         # Like `_samples`, of the last message of an uninterrupted sequence since a timely one.
         self._sequence_ends: dict[int, tuple[int, int]] = {}
+        self._samples_due_ms = 0
+
+    def take_samples(self, now_ms: int) -> ClockSamples | None:
+        """Return what the next process with this `clock_id` needs, if storing it is due."""
+        if now_ms < self._samples_due_ms or not self._peer_clock_ids:
+            return None
+        self._samples_due_ms = now_ms + _SAMPLE_INTERVAL_MS
+        return {key: (item, *self._samples[item]) for key, item in self._peer_clock_ids.items()}
+
+    def restore_samples(self, samples: ClockSamples) -> None:
+        for peer_id, (clock_id, time_ms, received_ms) in samples.items():
+            self._peer_clock_ids[peer_id], self._timely_ms[clock_id] = clock_id, received_ms
+            self._samples[clock_id] = self._sequence_ends[clock_id] = (time_ms, received_ms)
 
     def create_clocks(self, peer_id: int, now_ms: int) -> Clocks:
         target = None
@@ -39,7 +56,8 @@ class PeerClocks:
                 f"replica {peer_id} shows that this machine's monotonic clock has lost "
                 f"{target.time_ms - now_ms} ms, as after the restore of a virtual machine"
             )
-        self._peer_clock_ids[peer_id] = source.clock_id
+        if self._peer_clock_ids.get(peer_id) != source.clock_id:
+            self._peer_clock_ids[peer_id], self._samples_due_ms = source.clock_id, 0
         self._samples.setdefault(source.clock_id, (source.time_ms, now_ms))
         lag_ms = self._compute_min_time_ms(source.clock_id, now_ms) - source.time_ms
         if lag_ms < 0:

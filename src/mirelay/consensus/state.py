@@ -26,6 +26,7 @@ class NodeState:
     is_repair_failing: bool = False
     # The index of the first `Rejoin` entry of this process in `log`.
     rejoin_index: int | None = None
+    has_reissued_keys: bool = False  # Whether the operator has prepared a disaster recovery.
     release_index: int = 0  # As in `HardState`.
     log_loss: LogLoss | None = None  # None once this process has recovered.
 
@@ -110,8 +111,32 @@ class NodeState:
                 f"entry {first_index} of term {entries[0].term} conflicts with the log, "
                 f"which is committed through index {self.commit_index}"
             )
+        if self._was_absent_from_cold_start(entries[0]):
+            raise HistoryConflictError(
+                f"entry {first_index} of term {entries[0].term} is a cold start without this log, "
+                f"whose entries through index {self.log.last_index} may be committed"
+            )
         self.log.replace_suffix(entries)
         if self.rejoin_index is None or self.rejoin_index >= first_index:
             rejoins = [Rejoin(self.replica_id, self.boot_nonce, flag) for flag in (False, True)]
             indexes = (entry.index for entry in entries if entry.payload in rejoins)
             self.rejoin_index = next(indexes, None)
+
+    def _was_absent_from_cold_start(self, entry: Entry) -> bool:
+        """Whether `entry` follows a unanimous election in which this log would have been newer.
+
+        The log has the entry's predecessor. A limited replica can vote without its last entries.
+        Dropping only `Rejoin` entries loses nothing. Without a disaster recovery, the election had
+        every committed entry, so an old disk must catch up.
+        """
+        return (
+            (self.is_loss_declared or self.has_reissued_keys)
+            and isinstance(entry.payload, Rejoin)
+            and entry.payload.is_cold_start
+            and entry.term > self.log.last_term
+            and not self.is_limited
+            and any(
+                isinstance(self.log.get_entries(index, index + 1)[0].payload, bytes)
+                for index in range(entry.index, self.log.last_index + 1)
+            )
+        )

@@ -10,7 +10,13 @@ from collections.abc import Callable, Coroutine, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 from mirelay.client.public_errors import create_storage_error
-from mirelay.consensus.errors import HistoryConflictError, LogCorruptionError, RollbackError
+from mirelay.consensus.errors import (
+    HistoryConflictError,
+    LogCorruptionError,
+    LogSpaceError,
+    RollbackError,
+)
+from mirelay.consensus.log import LogWrite
 from mirelay.consensus.messages import Message
 from mirelay.consensus.transport import PeerTransport
 from mirelay.consensus.write_counter import WriteCounter
@@ -25,9 +31,11 @@ from mirelay.replica.disk.state_snapshots import StateSnapshots
 from mirelay.replica.handover import Handover
 from mirelay.replica.lag_monitor import LagMonitor
 from mirelay.replica.leadership import LeadershipMonitor
+from mirelay.storage.files import FULL_DISK_ERRNOS
 
 _TICK_INTERVAL_S = 0.02
 _STOP_TIMEOUT_S = 3.0
+_WRITE_RETRY_DELAY_S = 0.5
 # A request takes several iterations of the event loop, and must not wait for a long step in each.
 _LONG_STEP_S = 0.005
 _ITERATIONS_PER_REQUEST = 8
@@ -41,7 +49,10 @@ def get_monotonic_ms() -> int:
 
 
 class ReplicaRuntime:
-    """Only `run` advances the core, so a broken invariant or a failed write ends the process."""
+    """Only `run` advances the core, so a broken invariant or a failed sync ends the process.
+
+    A write without space stays outstanding and is repeated, so reads continue as on a slow disk.
+    """
 
     def __init__(
         self,
@@ -62,8 +73,11 @@ class ReplicaRuntime:
         self._log = snapshots.log
         self._counter = counter
         self._was_active = core.node.is_active
+        if core.node.is_active:
+            core.node.peer_clocks.restore_samples(counter.load_peer_clocks())
         self._inbox: deque[tuple[NodeIdentity, Message]] = deque()
-        self._write: asyncio.Future[None] | None = None
+        self._write: tuple[LogWrite, asyncio.Future[None]] | None = None
+        self._is_disk_full = False
         self._outcomes: dict[str, asyncio.Future[Receipt | RequestError]] = {}
         self._is_advance_due = asyncio.Event()
         self._changed = asyncio.Event()
@@ -132,7 +146,7 @@ class ReplicaRuntime:
             while True:
                 self._is_advance_due.clear()
                 start_time = time.monotonic()
-                self._deliver_inputs()
+                self._deliver_inputs(log_thread)
                 self._execute_effects(self.core.advance_time(get_monotonic_ms()), log_thread)
                 timer = asyncio.get_running_loop().call_later(
                     _TICK_INTERVAL_S, self.schedule_advance
@@ -195,19 +209,44 @@ class ReplicaRuntime:
             self._inbox.append((identity, message))
             self.schedule_advance()
 
-    def _deliver_inputs(self) -> None:
+    def _deliver_inputs(self, log_thread: ThreadPoolExecutor) -> None:
         if self._log_error is not None:
             raise self._log_error
-        if self._write is not None and self._write.done():
-            self._write.result()
-            self._write = None
-            self.core.node.complete_write()
+        if self._write is not None and self._write[1].done():
+            self._finish_write(*self._write, log_thread)
         self.core.health.is_rejected = bool(self.transport.rejecting_ids)
         while self._inbox:
             identity, message = self._inbox.popleft()
             if self.core.peers.is_current(identity):
                 self.core.receive_message(message, get_monotonic_ms())
                 self.lag_monitor.record_message(message, get_monotonic_ms())
+
+    def _start_write(self, write: LogWrite, log_thread: ThreadPoolExecutor) -> None:
+        if self._is_disk_full:
+            log_thread.submit(time.sleep, _WRITE_RETRY_DELAY_S)
+        future = asyncio.wrap_future(log_thread.submit(self._log.write, write))
+        future.add_done_callback(lambda _: self.schedule_advance())
+        self._write = write, future
+
+    def _finish_write(
+        self, write: LogWrite, future: asyncio.Future[None], log_thread: ThreadPoolExecutor
+    ) -> None:
+        try:
+            future.result()
+            if self.core.node.is_active:  # A single replica's counter is on the same disk.
+                self._counter.record_state(write.hard_state)
+        except (LogSpaceError, OSError) as error:
+            if isinstance(error, OSError) and error.errno not in FULL_DISK_ERRNOS:
+                raise
+            if not self._is_disk_full:
+                _logger.error("This replica stores no entry until its disk has space: %s", error)
+            self._is_disk_full = True
+            self._start_write(write, log_thread)
+            return
+        if self._is_disk_full:
+            _logger.warning("The disk has space again.")
+        self._write, self._is_disk_full = None, False
+        self.core.node.complete_write()
 
     def _execute_effects(self, effects: Effects, log_thread: ThreadPoolExecutor) -> None:
         core = self.core
@@ -217,9 +256,12 @@ class ReplicaRuntime:
             _logger.warning("This replica has run with another disk since this one was written.")
             self._counter.clear()
         self._was_active = core.node.is_active
+        if core.node.is_active and (
+            samples := core.node.peer_clocks.take_samples(get_monotonic_ms())
+        ):
+            self._counter.record_peer_clocks(samples)
         if effects.write is not None:
-            self._write = asyncio.wrap_future(log_thread.submit(self._log.write, effects.write))
-            self._write.add_done_callback(lambda _: self.schedule_advance())
+            self._start_write(effects.write, log_thread)
         for message in effects.messages:
             self.transport.send_message(message)
         self.snapshots.record_entries(core, effects.entries)

@@ -193,6 +193,7 @@ def _create_core(
         now_ms=get_monotonic_ms(),
         clock_id=clock_id,
         is_restored=is_restored,
+        has_reissued_keys=config.key_epoch is not None,
         log_loss=read_log_loss(snapshots.log.path),
         get_wall_time_ms=lambda: time.time_ns() // 1_000_000,
     )

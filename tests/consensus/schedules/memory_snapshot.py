@@ -10,7 +10,7 @@ class Schedule(Simulation):
         self._weights.append(10)
 
     def inject_memory_rollback(self, replica_id):
-        """The peers keep running, because only their memory has evidence of the rollback."""
+        """No peer reboots, because only their memory has evidence of the rollback."""
         cluster = self.cluster
         self.allow_recovery(replica_id)
         peer_ids = sorted(set(cluster.replica_ids) - {replica_id})

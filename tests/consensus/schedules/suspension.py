@@ -20,5 +20,6 @@ class Schedule(Simulation):
                 process.resume_ms = cluster.now_ms + duration_ms
                 if is_clock_stopped:
                     process._clock_offset_ms -= duration_ms
+                    process.machine.clock = (process.machine.clock[0], process._clock_offset_ms)
                     cluster.rolled_back_ids.add(process.replica_id)
         cluster.run_for(duration_ms)

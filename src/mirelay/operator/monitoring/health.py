@@ -180,7 +180,7 @@ def find_ledger_stop(replicas: list[ReplicaHealth]) -> LedgerStop | None:
     if len(statuses) < majority_count:
         remedy = (
             "Start the unreachable replicas, or renew their certificates if they expired. "
-            "A replica with a full disk exits, and starts again only with free space."
+            "A replica with a full disk starts only with free space."
         )
     elif empty_count == len(replicas):
         remedy = "Every log is empty. Restore a backup, after `mirelay network reissue-keys`."

@@ -28,14 +28,13 @@ class DataLossError(ValueError):
 
 
 def open_write_counter(config: ReplicaConfig) -> WriteCounter:
-    if config.write_counter_file is not None:
-        return WriteCounter(config.write_counter_file)
     if len(config.replicas) == 1:
         # SQLite silently drops a damaged end of its write-ahead log. Without peers, only a
         # counter that survives a reboot can reveal that (journal/backup.md).
-        return WriteCounter(DataDirectory(config.data_directory).write_counter_path)
+        path = config.write_counter_file or DataDirectory(config.data_directory).write_counter_path
+        return WriteCounter(path, is_portable=True)
     name = f"{config.network_id}/{config.index}/{config.generation}"
-    return WriteCounter(get_default_counter_path(name))
+    return WriteCounter(config.write_counter_file or get_default_counter_path(name))
 
 
 def record_log_replacement(directory: DataDirectory, log: SqliteLogStore) -> bool:
@@ -97,6 +96,9 @@ def check_only_copy(directory: DataDirectory, log: SqliteLogStore, counter: Writ
     elif counter.has_lost_writes(log.load_hard_state()):
         cause = "lacks the last write that this replica acknowledged"
     elif (loss := read_log_loss(log.path)) and not loss.is_accepted:
+        if counter.is_disk_current(log.load_hard_state()):  # The original file is back, and intact.
+            remove_log_loss(log.path)
+            return
         cause = "was salvaged"
     else:
         return
@@ -104,6 +106,10 @@ def check_only_copy(directory: DataDirectory, log: SqliteLogStore, counter: Writ
         f"The log {cause}, and this is the only replica. Committed entries after index "
         f"{last_index} may be lost. Move {directory.root} aside and run `mirelay backup "
         "restore`, or start once with --accept-data-loss to continue from that index."
+        + "".join(
+            f" If the cause was a read error that has ended, move {path} back to {log.path.name}."
+            for path in damaged_paths[:1]
+        )
     )
 
 

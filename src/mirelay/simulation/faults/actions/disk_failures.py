@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 import resource
 from collections.abc import Callable
 from pathlib import Path
@@ -11,6 +12,8 @@ from mirelay.simulation.faults.actions.injection import Injection, enter_context
 from mirelay.simulation.faults.nodes import Node
 
 _SYNC_DELAY_RANGE_S = (0.05, 1.0)
+_WRITE_ERROR_PATTERN = re.compile(rb"File too large|The disk has space again")
+_WRITE_ERROR_TIMEOUT_S = 1.5  # A replica can log only after the fault, when it repeats its write.
 
 
 async def lose_power(injection: Injection) -> bool:
@@ -66,9 +69,17 @@ async def fill_disks(injection: Injection) -> bool:
     set_soft_limit(0)
     await injection.hold_fault()
     set_soft_limit(limits[0])
-    return any((process.poll() or 0) > 0 for process in processes) or any(
-        b"File too large" in path.read_bytes()[offset:] for path, offset in log_offsets.items()
-    )
+
+    def has_failed_write() -> bool:
+        return any((process.poll() or 0) > 0 for process in processes) or any(
+            _WRITE_ERROR_PATTERN.search(path.read_bytes(), offset)
+            for path, offset in log_offsets.items()
+        )
+
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(_WRITE_ERROR_TIMEOUT_S):
+            await wait_until(has_failed_write)
+    return has_failed_write()
 
 
 async def fail_fsyncs(injection: Injection) -> bool:
