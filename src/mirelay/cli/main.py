@@ -13,6 +13,7 @@ from mirelay.cli.common import configure_logging, get_reserved_output, report_ex
 from mirelay.cli.output_watchdog import exit_if_output_is_blocked
 from mirelay.operator.threads import skip_unsafe_finalization
 from mirelay.tasks.compute.imports import freeze_imports
+from mirelay.tasks.compute.thread_environment import PASSIVE_WAIT
 
 
 class _Subcommand(NamedTuple):
@@ -73,6 +74,7 @@ def _hide_system_authorities() -> Iterator[None]:
 
 class _LazyGroup(click.Group):
     def main(self, *args: Any, **kwargs: Any) -> Any:
+        os.environ.update(PASSIVE_WAIT | os.environ)  # Before a subcommand loads torch.
         with skip_unsafe_finalization():
             return super().main(*args, **kwargs)
 

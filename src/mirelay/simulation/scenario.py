@@ -13,7 +13,7 @@ from mirelay.simulation.data.settings import DatasetSettings
 from mirelay.simulation.faults.settings import FaultSettings, NodeRole, get_affected_roles
 from mirelay.simulation.performance.settings import LightClientSettings, LinkSettings, Spread
 from mirelay.tasks.compute.backend_environment import AUTOMATIC, PRECISION_VARIABLE
-from mirelay.tasks.compute.thread_environment import create_thread_environment
+from mirelay.tasks.compute.thread_environment import PASSIVE_WAIT, create_thread_environment
 
 # Behaviors of an account. Every other behavior is the name of a weight strategy.
 HONEST = "honest"
@@ -76,8 +76,6 @@ REFERENCE_SHARE = "reference"
 LIGHT_SHARE = "light"  # The machines that list it divide the light clients evenly.
 
 CLASS_TASK_NAME = "photo-classes"
-# The processes share cores, so an OpenMP thread that spins delays the one for which it waits.
-PASSIVE_WAIT = {"OMP_WAIT_POLICY": "PASSIVE"}
 
 _DEFAULT_CHEATER_MIX = (
     "noise",

@@ -13,8 +13,8 @@ from mirelay.simulation.cluster.local import LocalCluster
 from mirelay.simulation.description import NETWORK_DIRECTORY_NAME
 from mirelay.simulation.history import HISTORY_DIRECTORY_NAME, LOG_DIRECTORY_NAME
 from mirelay.simulation.json_files import save_json
-from mirelay.simulation.scenario import PASSIVE_WAIT, REFERENCE_SHARE, Scenario
-from mirelay.tasks.compute.thread_environment import create_thread_environment
+from mirelay.simulation.scenario import REFERENCE_SHARE, Scenario
+from mirelay.tasks.compute.thread_environment import PASSIVE_WAIT, create_thread_environment
 
 
 class RecordedCluster(LocalCluster):

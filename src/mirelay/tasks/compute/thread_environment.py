@@ -1,5 +1,8 @@
 """The variables that limit the threads of NumPy and torch. This module imports neither."""
 
+# On shared cores, an OpenMP thread that spins delays the one for which it waits.
+PASSIVE_WAIT = {"OMP_WAIT_POLICY": "PASSIVE"}
+
 _THREAD_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS")
 
 
