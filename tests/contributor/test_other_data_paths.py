@@ -124,6 +124,16 @@ def test_lost_directory_with_another_layout_restricts_nothing(workspace, tmp_pat
     assert set(workspace.list_labels()) == {"cat/Other/2.jpg"}
 
 
+async def test_lost_directory_with_the_same_layout_excludes_at_any_depth(workspace, tmp_path):
+    write_photos(workspace.root / "cat/All", [1, 2])
+    write_photos(workspace.root / "cat/Kids", [3])
+    await workspace.exclude_album(b"cat/Kids")
+    shutil.rmtree(workspace.root)
+    for seed, name in enumerate(["cat/All", "cat/Kids", "cat/Old/cat/Kids"], 4):
+        write_photos(tmp_path / "new" / name, [seed])
+    assert set(workspace.list_labels(tmp_path / "new")) == {"cat/All/4.jpg"}
+
+
 def test_flat_directory_on_another_disk_keeps_its_confirmation(workspace, tmp_path):
     write_photos(workspace.root, [1])
     workspace.run_command(answer=True, task=(task := create_specification("masked-photos", {})))

@@ -140,16 +140,28 @@ class Device:
         vanish_ms = start_ms + generator.uniform(
             0, training_ms + model.state.parameters.slot_ms / 2
         )
-        attempt_version, upload_end_ms = None, math.inf
+        attempt_version, upload_end_ms, permission_ms = None, math.inf, 0
         while (turn := model.state.find_pending_turn(self.account_id)) is not None:
             now_ms = model.clock.time_ms
             if self.behavior != "vanish" or now_ms < min(vanish_ms, upload_end_ms):
                 reply = self._poll_leader(progress=float(now_ms >= ready_ms))
                 if reply.slot is SlotState.NONE or reply.head_version != attempt_version:
                     attempt_version, slot_start_ms = reply.head_version, now_ms
-                    upload_end_ms = math.inf
+                    upload_end_ms, is_upload_pending = math.inf, False
+                if reply.slot is not SlotState.SUBMIT:
+                    permission_ms = now_ms + self._workload.tick_ms  # Its upload waits for that.
                 if reply.slot is not SlotState.NONE and upload_end_ms == math.inf:
                     upload_end_ms = now_ms + self._compute_delivery_ms(now_ms - slot_start_ms)
+                    upload_start_ms = now_ms + self._workload.step_ms + self._workload.encode_ms
+                    is_upload_pending = self.behavior != "spoiler" and upload_end_ms < math.inf
+                if (
+                    is_upload_pending
+                    and reply.slot is SlotState.SUBMIT
+                    and now_ms >= upload_start_ms
+                ):
+                    upload_end_ms += max(permission_ms - upload_start_ms, 0)
+                    is_upload_pending = False
+                    self.attempt_count += 1
                 if reply.slot is SlotState.SUBMIT and now_ms >= upload_end_ms:
                     model.scheduler.authorize_submission(turn.turn_id)
                     model.submit_turn(turn)
@@ -163,7 +175,6 @@ class Device:
         self.byte_share = Pacer(self._budget).compute_byte_share(
             slot_elapsed_ms + self._workload.step_ms
         )
-        self.attempt_count += 1
         return (
             self._workload.step_ms
             + self._workload.encode_ms

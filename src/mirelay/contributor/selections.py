@@ -168,8 +168,9 @@ def relate_record(key: str, record: DecisionRecord, data_path: Path) -> RelatedS
         return RelatedSelection(selection)
     if origin_path.exists():
         return None
-    # Without its layout, it may have moved to an unknown location, such as below `root`.
-    return RelatedSelection(selection, has_unknown_root=not _has_layout(selection, origin, root))
+    # It may have moved to an unknown location, such as a subdirectory of `root`.
+    has_layout = _has_layout(selection, origin, root)
+    return RelatedSelection(selection, has_unknown_root=True, has_same_layout=has_layout)
 
 
 def _has_layout(selection: DataSelection, origin: Origin, root: Path) -> bool:

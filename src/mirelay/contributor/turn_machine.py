@@ -208,7 +208,8 @@ class TurnMachine:
 
     def _plan_delivery(self, result: EncodedTurn, delay_ms: float) -> None:
         turn, start_effect = self.turn, self._running.start_effect
-        if self._uploaded_result is not result:
+        # An early upload would often be overtaken, and two of them reveal the step between them.
+        if self._uploaded_result is not result and self.slot is SlotState.SUBMIT:
             start_effect(effects.UploadResult(turn, result, delay_ms=delay_ms))
         if self._checked_result is not result:
             start_effect(effects.CheckResult(turn, result))

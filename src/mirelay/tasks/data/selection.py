@@ -91,10 +91,11 @@ class RelatedSelection(msgspec.Struct, frozen=True):
     selection: "DataSelection"
     outer_prefix: bytes = b""  # The path of this DATA in the other one, with a final `/`.
     inner_prefix: bytes = b""  # The path of the other DATA in this one, with a final `/`.
-    has_unknown_root: bool = False  # Its exclusions then apply at any depth, and nothing else does.
+    has_unknown_root: bool = False  # Its exclusions then apply at any depth.
+    has_same_layout: bool = False  # With an unknown root, its consent applies only if this is set.
 
     def translate_path(self, path: bytes) -> list[bytes]:
-        """Return each path that `path` may have in `selection`."""
+        """Return each path that `path` may have in `selection`, the longest first."""
         if self.has_unknown_root:
             return [path.split(b"/", depth)[-1] for depth in range(path.count(b"/") + 1)]
         if path.startswith(self.inner_prefix):
@@ -171,7 +172,9 @@ class DataSelection(msgspec.Struct, frozen=True, kw_only=True):
         if not is_confirmed or parent in self.declined_directories:
             return SkipReason.UNCONFIRMED
         for related in () if self.has_own_consent else self.related_selections:
-            for other_path in () if related.has_unknown_root else related.translate_path(path):
+            if related.has_unknown_root and not related.has_same_layout:
+                continue
+            for other_path in related.translate_path(path)[:1]:
                 if reason := related.selection.find_missing_consent(other_path, is_labelled):
                     return reason
         return None

@@ -32,9 +32,9 @@ class _Overlap(NamedTuple):
     block_count: int
     other_hashes: set[int]  # A sample of the windows in its other blocks.
 
-    def is_copy(self, boilerplate_hashes: list[int]) -> bool:
+    def is_copy(self, boilerplate_hashes: NDArray[np.uint64]) -> bool:
         """It has half of a short excluded file or 2 kB of a long one, or is half excluded text."""
-        is_specific = ~np.isin(self.hashes, np.array(boilerplate_hashes, np.uint64))
+        is_specific = ~np.isin(self.hashes, boilerplate_hashes)
         specific_count = len(np.unique(self.blocks[is_specific]))
         return 2 * len(
             np.unique(self.hashes[is_specific])
@@ -65,7 +65,7 @@ class ExcludedTextSearch:
             self._overlaps[key] = _Overlap(hashes, blocks, block_count, other_hashes)
 
     def find_copies(self) -> set[object]:
-        boilerplate_hashes = self._list_boilerplate_hashes()
+        boilerplate_hashes = np.array(self._list_boilerplate_hashes(), np.uint64)
         return {key for key, item in self._overlaps.items() if item.is_copy(boilerplate_hashes)}
 
     def _list_boilerplate_hashes(self) -> list[int]:

@@ -1,9 +1,11 @@
 """Selects the text files of a directory. This module does not import torch."""
 
-import itertools
 import os
+from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
+
+import numpy as np
 
 from mirelay.tasks.photos.decoding import SkipReason
 from mirelay.tasks.photos.scanning import Scan, SkippedPath, scan_directory
@@ -36,7 +38,8 @@ def scan_text_files(directory: Path) -> Scan:
 
 def list_skipped_text(directory: Path, *, lists_duplicates: bool = False) -> list[SkippedPath]:
     """Return the files that `next-byte` skips, wholly or in part."""
-    (files, skipped_paths), paths, passages = scan_text_files(directory), [], list[bytes]()
+    files, skipped_paths = scan_text_files(directory)
+    contents, remaining_bytes = dict[bytes, bytes](), MAX_TEXT_BYTES if lists_duplicates else 0
     for file in files:
         # Loading the dataset reports these errors.
         with (
@@ -45,15 +48,23 @@ def list_skipped_text(directory: Path, *, lists_duplicates: bool = False) -> lis
         ):
             if (usable_text := remove_personal_data(text := stream.read(MAX_TEXT_BYTES))) != text:
                 skipped_paths.append(SkippedPath(file.path, PARAGRAPH_SKIP_REASON))
-            if lists_duplicates and len(passages) * _PASSAGE_BYTES < MAX_TEXT_BYTES:
-                content = usable_text.encode()
-                starts = range(0, len(content) - _PASSAGE_BYTES + 1, _PASSAGE_BYTES)
-                passages += (content[start : start + _PASSAGE_BYTES] for start in starts)
-                paths += [file.path] * len(starts)
-    is_duplicate = PassageComparison(passages, WINDOW_LENGTH, 2).is_duplicate
+            contents[file.path] = usable_text.encode()[:remaining_bytes]
+            remaining_bytes -= len(contents[file.path])
     reason = f"only the part that is {DUPLICATE_REASON}"
-    duplicate_paths = dict.fromkeys(itertools.compress(paths, is_duplicate))
-    return skipped_paths + [SkippedPath(path, reason) for path in duplicate_paths]
+    return skipped_paths + [SkippedPath(path, reason) for path in _find_duplicates(contents)]
+
+
+def _find_duplicates(contents: Mapping[bytes, bytes]) -> list[bytes]:
+    """Return the paths of the files that repeat a passage of earlier text."""
+    counts = [len(content) // _PASSAGE_BYTES for content in contents.values()]
+    passages = (
+        content[index * _PASSAGE_BYTES : (index + 1) * _PASSAGE_BYTES]
+        for content, count in zip(contents.values(), counts, strict=True)
+        for index in range(count)
+    )
+    is_duplicate = PassageComparison(passages, WINDOW_LENGTH, 2).is_duplicate
+    paths = list(contents)
+    return [paths[index] for index in np.unique(np.arange(len(paths)).repeat(counts)[is_duplicate])]
 
 
 def _find_exclusion(directory: Path, name: bytes, search: ExcludedTextSearch) -> SkipReason | None:
