@@ -11,7 +11,7 @@
 | F1104 | One slow practice step cut a turn to 128 of 3,072 examples. The second measurement had been deleted with the latency classes. | Each call repeats a measurement that exceeds a slot. |
 | F1105 | A member's poll now carries its weights hash. After a void, one such poll got a further turn, also with `--once`. The first two versions of its test passed: it needs a poll that is sent after the void. | A poll that names a turn is never assigned one. |
 
-**Open: F1106.** An overtaken member uploads two deltas that differ by one step, and a replica can subtract them. After 32 Muon
+**[F1106](bugs/F1106-two-uploads.md).** An overtaken member uploads two deltas that differ by one step, and a replica can subtract them. After 32 Muon
 steps of a two-layer text model, the cosine with that step was 0.22 to 0.23 for the published delta, and 0.38 to 0.39 for the
 difference (three initializations). No attack on it was tried. Preventing it needs a further minimum of examples in each slot.
 

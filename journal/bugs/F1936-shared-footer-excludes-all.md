@@ -10,6 +10,8 @@ used them.
 **Fix.** All files of DATA are compared at once. A window is boilerplate if more than 4 files have it whose other text differs and is the larger part. A file with over 4,096 excluded letters
 does not count, and the backups of a growing file count once. So many copies of an excluded file never release it. These limits were chosen by argument.
 
+Excluding `huggingface_hub/cli/*.py` as text now matches 2 of that package's 36 top-level modules, instead of 18. With the denser samples, excluding half of Python's top-level modules matches 3 of the other 84, instead of none.
+
 **Cost.** A short excluded passage that was pasted into 5 different longer files counts as boilerplate there. With an exclusion, `chat` reads its files twice.
 
 **Tests.** `test_exclusion_of_a_short_note_spares_files_with_its_footer` and `test_many_copies_of_an_excluded_file_are_no_boilerplate` in `tests/contributor/test_edited_copies.py`.

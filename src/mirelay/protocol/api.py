@@ -167,8 +167,8 @@ class SlotState(StrEnum):
     """What a member is to do on the current head."""
 
     NONE = "none"  # Train, and follow the head.
-    PREPARE = "prepare"  # Run a step on the head, and upload the result.
-    SUBMIT = "submit"  # The same, and submit it.
+    PREPARE = "prepare"  # Run a step on the head, and encode the result.
+    SUBMIT = "submit"  # The same, and upload and submit it.
 
 
 class TurnProgress(Message, frozen=True):

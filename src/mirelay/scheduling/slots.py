@@ -1,7 +1,7 @@
 """Which members may submit on the head (journal/slots.md).
 
 The senior ready member gets the first slot. When it ends empty, as many members again get theirs.
-After recent failures those slots start early, so that their results are uploaded in time. A member
+After recent failures those slots start early, so that their results are encoded in time. A member
 may submit once all earlier slots have ended. One that has missed its slot ranks last, and its later
 slots delay nobody.
 """
