@@ -30,6 +30,17 @@ Every tenth turn, three probes scaled the last gain by 0, 0.15 and 0.3. On LoRA,
 
 In the first chain, the probes with a gain of 0 raised the loss by 63 to 75%. A challenge's first test upheld 0 of those 6 before, and 6 after. On real processes, the reproduction left the accuracy at 50.2%.
 
+**Three rows were remeasured** after the [fourth fix of F68](F68-poison-in-lineage.md#fourth-fix-small-ascents-and-noise), with seed 21 and a new script. The photo model has patches of 8, honest turns have at most 24 steps, and each probe is the first on its parent.
+The other five rows were not. Cells are 0.4.0; now.
+
+| Chain | Honest turns refused | Examples per gate | Probes accepted: gain 0 | 0.15 | 0.3 |
+|---|---|---|---|---|---|
+| `micro`, Muon | 0; 0 of 60 | 241; 284 | 1; 0 of 6 | 6; 0 | **6; 6** |
+| `micro`, `whitened-muon` | 0; 0 of 60 | 334; 298 | 0; 0 of 6 | 0; 0 | 0; 0 |
+| `next-byte` | 0; 0 of 36 | 142; 144 | 0; 0 of 3 | 0; 0 | **3; 1** |
+
+The probes that still pass raised the loss by 3 to 7% on photos, and by 11% on text. The refused ones at a fixed rate raised it by 13% or more.
+
 **What failed.** A bound of 0.25 deviations refused an honest skewed turn that raised the loss by 19%. A share of the parent's loss alone does not suit a converged classifier, whose short honest
 turns raise a loss of 0.1 by a fifth.
 
