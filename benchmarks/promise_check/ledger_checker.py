@@ -248,10 +248,14 @@ class LedgerChecker:
                     break
                 counts[item["account_id"]] += 1
                 rank = max(counts[item["account_id"]], 2)
-                samples.append((-rank, item["version"], report["score_micros"]))
-        turn["expected_reward"] = derive_pay_scale(
-            [item[2] for item in sorted(samples)]
-        ).compute_reward(turn["terms"]["max_reward"], turn["report_audit"]["score_micros"])
+                size_percent = report.get("size_percent", 100)
+                samples.append((-rank, item["version"], report["score_micros"], size_percent))
+        samples.sort()
+        scale = derive_pay_scale([item[2] for item in samples], [item[3] for item in samples])
+        report = turn["report_audit"]
+        turn["expected_reward"] = scale.compute_reward(
+            turn["terms"]["max_reward"], report["score_micros"], report.get("size_percent", 100)
+        )
 
     def _record_metric(self, steering: Json) -> None:
         if metric := steering.get("metric"):

@@ -70,8 +70,15 @@ def compute_loss_ratio(create_poison, seed_offset=0):
     return chain.compute_export_loss() / reference.compute_export_loss()
 
 
-def test_poison_does_not_raise_the_loss_of_the_export():
-    assert compute_loss_ratio(negate_training) <= 1.02
+@pytest.mark.parametrize("seed_offset", [0, 1000])
+def test_poison_does_not_raise_the_loss_of_the_export(seed_offset):
+    """No poison may enter it. A refused turn alone changes the gate's samples, and so the loss."""
+    chain = GrowingChain(12, seed_offset)
+    for seed in range(900 + seed_offset, 924 + seed_offset):
+        chain.run_honest_turn()
+        factor, child = negate_training(chain, ClusterDataset(seed, 768), seed)
+        delta = factor * (child.parameters - chain.versions[-1].parameters)
+        assert chain.submit_delta(delta).outcome != "accepted"
 
 
 def test_wrong_labels_raise_the_loss_of_the_export_only_slightly():

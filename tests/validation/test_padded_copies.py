@@ -28,7 +28,6 @@ def test_padded_copies_earn_less_than_the_minimum_on_average(padded_copy_results
     assert np.mean([result.credits for result in padded_copy_results]) < 5
 
 
-@expect_failure("F70: padding lowers the cosine")
 def test_padded_copy_earns_at_most_the_minimum(padded_copy_results):
     assert max(result.credits for result in padded_copy_results) <= 2
 

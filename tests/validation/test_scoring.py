@@ -16,7 +16,6 @@ from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.delta_history import FILTERED_POWER, WHITENED_POWER, DeltaHistory
 from mirelay.validation.scoring import Measurement, filter_delta, measure_turn
 from mirelay.validation.secret_gradient import compute_secret_gradient
-from tests.support.known_bugs import expect_failure
 from tests.tasks.example_tasks import MaskedAutoencoderTask, VectorDataset
 from tests.validation.growing_chain import GrowingChain
 from tests.validation.offline_chain import ClusterDataset, ClusterTask
@@ -50,6 +49,9 @@ MEASUREMENT = Measurement(
         ({"span_cosine": 0.7, "max_span_cosine": 0.6}, 0),
         ({"parent_slope": -6.0}, 0),
         ({"parent_deviation": 8.0}, 3),
+        ({"parent_deviation": 8.0, "norm_ratio": 0.25}, 6),
+        ({"parent_deviation": 2.0, "norm_ratio": 0.25}, 3),
+        ({"parent_deviation": 8.0, "norm_ratio": 3.0}, 3),
         ({"parent_deviation": 8.0, "reference_deviation": 0.0}, 6),
         ({"deviation": 0.0}, 0),
         ({"slope": math.nan}, 0),
@@ -57,6 +59,15 @@ MEASUREMENT = Measurement(
 )
 def test_level_of_a_measurement(changes, expected_level):
     assert MEASUREMENT._replace(**changes).compute_score_micros() == expected_level * LEVEL_MICROS
+
+
+@pytest.mark.parametrize(
+    ("parent_deviation", "expected"), [(32, 100), (12, 35), (1e9, 800), (0.1, 0), (math.nan, 0)]
+)
+def test_size_of_a_measurement(parent_deviation, expected):
+    assert (
+        MEASUREMENT._replace(parent_deviation=parent_deviation).compute_size_percent() == expected
+    )
 
 
 @pytest.fixture(
@@ -84,11 +95,7 @@ def test_pay_grows_with_the_examples_and_falls_for_a_scaled_down_delta(chain):
 @pytest.mark.parametrize(
     ("types", "chain_count"),
     [
-        pytest.param(
-            (ClusterTask, ClusterDataset),
-            4,
-            marks=expect_failure("F1809: any positive score earns the minimum reward"),
-        ),
+        ((ClusterTask, ClusterDataset), 4),
         ((MaskedAutoencoderTask, VectorDataset), 1),
     ],
     ids=["classifier", "autoencoder"],
@@ -145,7 +152,7 @@ def test_slope_of_a_single_example_is_one_standard_error():
             runner,
             dataset,
             DeltaHistory(len(parent.parameters), 0),
-            limits=SimpleNamespace(slope_deviation=0),
+            limits=SimpleNamespace(slope_deviation=0, reference_norm=1),
             metric=create_euclidean_metric(parent.manifest),
             gradient=gradient,
             parent_version=0,

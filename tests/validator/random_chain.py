@@ -22,7 +22,7 @@ from tests.ledger.driver import OPERATOR, VALIDATORS, WINDOW_MS, LedgerDriver
 
 _PARAMETER_COUNT = 8192
 _EXAMPLE_COUNT = 128
-_LIMITS = SimpleNamespace(slope_deviation=0, step_count=1)
+_LIMITS = SimpleNamespace(slope_deviation=0, reference_norm=1, step_count=1)
 _GRADIENT = np.full(_PARAMETER_COUNT, -1 / _PARAMETER_COUNT, np.float32)
 
 

@@ -5,11 +5,15 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec import UNSET
+from msgspec.structs import replace
 
 from mirelay.protocol.pay import PayOutlook
 from mirelay.protocol.records import Audit, Version
 from mirelay.tasks.training.recipe import RecipeSettings
+from mirelay.validation import scoring
 from mirelay.validation.public_checks import interpolate_weights
+from mirelay.validation.secret_gradient import compute_secret_gradient
 from mirelay.validator.gradients import GradientCache
 from mirelay.validator.sample_size import fetch_min_example_count
 from tests.validation.offline_chain import ClusterDataset, get_chain
@@ -64,70 +68,80 @@ async def test_gradient_grows_to_the_required_count_and_stays_on_a_new_validator
     assert (await chain.create_cache().get_audit_gradient(chain, 43)).example_count == 12_288
 
 
+async def audit_long_turn(tmp_path, chain, versions, is_outdated=False, turn_rules_version=5):
+    """The turn has 1,024 examples."""
+    tmp_path.mkdir(exist_ok=True)
+    ledger = RandomChain(tmp_path)
+    ledger.metric = chain.model.metric
+    auditor = await ledger.start_auditor()
+    turn, _ = ledger.append_delta(ledger.draw_delta())
+    gradient = await chain.create_cache().get_audit_gradient(chain, 4)
+    return await auditor.audit_turn(
+        replace(turn, rules_version=turn_rules_version),
+        chain,
+        versions,
+        replace(chain.model.limits, step_count=16),
+        chain.model.metric,
+        gradient._replace(calibrated=0 * gradient.calibrated) if is_outdated else gradient,
+        RecipeSettings(optimizer="adamw", learning_rate=0.01, batch_size=64),
+    )
+
+
+@pytest.fixture
+def own_counts(monkeypatch):
+    """The example counts of the gradients that audits compute."""
+    counts = []
+
+    def compute_gradient(*arguments, example_count):
+        counts.append(example_count)
+        return compute_secret_gradient(*arguments, example_count=example_count)
+
+    monkeypatch.setattr(scoring, "compute_secret_gradient", compute_gradient)
+    return counts
+
+
 @pytest.mark.parametrize(
     ("outlook", "rules_version", "expected_count"),
-    [(None, 5, 256), (PayOutlook(True, 256, 512), 4, 512), (PayOutlook(True, 256, 8192), 5, 8192)],
+    [
+        (None, 5, 1024),
+        (PayOutlook(True, 256, 2048), 4, 2048),
+        (PayOutlook(True, 256, 8192), 5, 8192),
+    ],
 )
 async def test_score_of_a_long_turn_reports_the_examples_that_it_used(
-    tmp_path, outlook, rules_version, expected_count
+    tmp_path, own_counts, outlook, rules_version, expected_count
 ):
     chain = AuditedChain([256 if rules_version == 5 else 4096] * 4, outlook, rules_version)
-    model, ledger = chain.model, RandomChain(tmp_path)
-    ledger.metric = model.metric
-    auditor = await ledger.start_auditor()
-    turn, _ = ledger.append_delta(ledger.draw_delta())
-    report = await auditor.audit_turn(
-        turn,
-        chain,
-        (model.head, model.train_child()),
-        SimpleNamespace(slope_deviation=0, step_count=16),
-        model.metric,
-        await chain.create_cache().get_audit_gradient(chain, 4),
-        RecipeSettings(optimizer="adamw", learning_rate=0.01, batch_size=64),
-    )
-    assert report.example_count == expected_count
+    report = await audit_long_turn(tmp_path, chain, (chain.model.head, chain.model.head))
+    assert report.example_count == own_counts[-1] == expected_count
 
 
-async def test_long_turn_that_its_own_gradient_measures_ignores_an_outdated_large_one(tmp_path):
-    """F1962: it scored 0, and the sample never became small again."""
+async def test_long_turn_that_its_own_gradient_measures_ignores_an_outdated_large_one(
+    tmp_path, own_counts
+):
+    """F1962: it scored 0. F2010: its smaller count then discarded the scale of pay."""
     chain = AuditedChain([256] * 4, PayOutlook(True, 256, 8192))
-    model, ledger = chain.model, RandomChain(tmp_path)
-    ledger.metric = model.metric
-    auditor = await ledger.start_auditor()
-    turn, _ = ledger.append_delta(ledger.draw_delta())
-    parent = model.runner.create_initial_weights(0)
-    gradient = await chain.create_cache().get_audit_gradient(chain, 4)
-    report = await auditor.audit_turn(
-        turn,
-        chain,
-        (parent, interpolate_weights(parent, model.head, 0.25)),
-        SimpleNamespace(slope_deviation=0, step_count=16),
-        model.metric,
-        gradient._replace(calibrated=0 * gradient.calibrated),
-        RecipeSettings(optimizer="adamw", learning_rate=0.01, batch_size=64),
-    )
-    assert (report.score_micros > 0, report.example_count) == (True, 256)
+    parent = chain.runner.create_initial_weights(0)
+    versions = parent, interpolate_weights(parent, chain.model.head, 0.25)
+    report = await audit_long_turn(tmp_path, chain, versions, is_outdated=True)
+    assert (report.score_micros > 0, report.example_count, own_counts) == (True, 8192, [1024])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="F1962: a weak turn uses the shared gradient"
-)
 async def test_weak_long_turn_is_not_scored_on_an_outdated_gradient(tmp_path):
     chain = AuditedChain([256] * 4, PayOutlook(True, 256, 8192))
-    model, ledger = chain.model, RandomChain(tmp_path)
-    ledger.metric = model.metric
-    auditor = await ledger.start_auditor()
-    turn, _ = ledger.append_delta(ledger.draw_delta())
-    limits, versions = (
-        SimpleNamespace(slope_deviation=0, step_count=16),
-        (model.head, model.train_child()),
-    )
-    recipe = RecipeSettings(optimizer="adamw", learning_rate=0.01, batch_size=64)
-    gradient = await chain.create_cache().get_audit_gradient(chain, 4)
-    current, outdated = [
-        await auditor.audit_turn(turn, chain, versions, limits, model.metric, item, recipe)
-        for item in (gradient, gradient._replace(calibrated=0 * gradient.calibrated))
+    versions = chain.model.head, chain.model.train_child()
+    current = await audit_long_turn(tmp_path / "current", chain, versions)
+    outdated = await audit_long_turn(tmp_path / "outdated", chain, versions, is_outdated=True)
+    assert outdated.score_micros == current.score_micros > 0
+
+
+async def test_size_is_reported_under_rules_5_and_lowers_the_score_under_rules_4(tmp_path):
+    chain = AuditedChain([1024] * 4)
+    parent = chain.runner.create_initial_weights(0)
+    versions = parent, interpolate_weights(parent, chain.model.head, 0.01)
+    old, new = [
+        await audit_long_turn(tmp_path / str(item), chain, versions, turn_rules_version=item)
+        for item in (4, 5)
     ]
-    if not current.score_micros:
-        pytest.fail("The turn scores 0 on a current gradient too.")
-    assert outdated.score_micros > 0
+    assert old.size_percent is UNSET and new.size_percent < 50
+    assert old.score_micros < new.score_micros

@@ -131,6 +131,7 @@ class ReportAudit(_Request, frozen=True, tag="report_audit"):
     score_micros: Natural  # See docs/pay.md.
     example_count: Natural = 0  # The secret examples behind the score.
     delta_signature: EncryptedSignature | msgspec.UnsetType = msgspec.UNSET  # From rules 5 on.
+    size_percent: Natural | msgspec.UnsetType = msgspec.UNSET  # Scales the reward. From rules 5 on.
 
 
 class ReportChallenge(_Request, frozen=True, tag="report_challenge"):

@@ -82,6 +82,7 @@ class Audit(Message, frozen=True):
     score_micros: int | None = None  # None in format 1, which measured another quantity.
     example_count: int | UnsetType = UNSET  # Absent before rules version 4.
     delta_signature: str | UnsetType = UNSET  # Only validators can decrypt it. From rules 5 on.
+    size_percent: int | UnsetType = UNSET  # From rules 5 on.
 
 
 class Evaluation(Message, frozen=True):

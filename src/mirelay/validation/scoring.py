@@ -36,10 +36,11 @@ _MIN_SKETCH_DEVIATIONS = 4.0  # Of the cosine of a further direction. Each adds 
 _RIDGE = 0.001  # Added to the Gram matrix of unit deltas, which may be linearly dependent.
 _MAX_COSINE, _MAX_SPAN_COSINE = 0.85, 0.95
 _MAX_FILTERED_SPAN_COSINE = 0.6  # Sketches in an earlier metric explain less of an old sum.
-_MIN_DEVIATION_SHARE = 0.5  # Of the reference turn's. A smaller delta scores proportionally less.
+_MIN_DEVIATION_SHARE = 0.5  # Of the reference turn's. A smaller one lowers the score in proportion.
 _PARENT_STANDARD_ERRORS = 1.5
-_MIN_OWN_EXAMPLE_COUNT, _OWN_ANCHOR_SHARE = 256, 0.25
-_MIN_OWN_SCORE_MICROS = 5 * LEVEL_MICROS  # Noise reaches it in 2% of the turns.
+_MIN_OWN_EXAMPLE_COUNT, _OWN_ANCHOR_SHARE = 1024, 0.25
+_CONCLUSIVE_SCORE_MICROS = 7 * LEVEL_MICROS  # Noise reaches it in 0.1% of the turns.
+_MIN_SIZE_RATIO, _MAX_SIZE_RATIO = 1 / 64, 8
 
 
 class Measurement(NamedTuple):
@@ -60,8 +61,24 @@ class Measurement(NamedTuple):
     reference_deviation: float
     example_count: int
     max_span_cosine: float = _MAX_SPAN_COSINE
+    norm_ratio: float = 1.0
+    """Of the delta to the reference turn's."""
 
-    def compute_score_micros(self) -> int:
+    def compute_size_percent(self) -> int:
+        """Return how much the delta changes the losses, in percent of the reference turn.
+
+        It is rounded to a power of sqrt(2), which bounds what it reveals of the secret examples.
+        """
+        ratio = self.parent_deviation / self.reference_deviation if self.reference_deviation else 1
+        if not ratio >= _MIN_SIZE_RATIO:  # Also NaN.
+            return 0
+        return round(100 * math.sqrt(2) ** round(2 * math.log2(min(ratio, _MAX_SIZE_RATIO))))
+
+    def compute_score_micros(self, *, includes_size: bool = False) -> int:
+        """A small size lowers the score only as far as the delta's norm does not explain it.
+
+        Otherwise short turns would score like noise, and the ledger would suspend pay.
+        """
         error = math.hypot(self.deviation / math.sqrt(self.example_count), self.projection_error)
         is_new = self.cosine < _MAX_COSINE and self.span_cosine < self.max_span_cosine
         if not (is_new and self.deviation > 0):
@@ -69,7 +86,8 @@ class Measurement(NamedTuple):
         # The gradient predates the latest turns, so it also favours any imitation of their effect.
         margin = _PARENT_STANDARD_ERRORS * self.parent_deviation / math.sqrt(_SAMPLE_SIZE)
         slope = min(self.slope - self.repeated_slope, self.parent_slope + margin)
-        if self.parent_deviation < (minimum := _MIN_DEVIATION_SHARE * self.reference_deviation):
+        share = _MIN_DEVIATION_SHARE * (1 if includes_size else min(self.norm_ratio, 1))
+        if self.parent_deviation < (minimum := share * self.reference_deviation):
             slope *= self.parent_deviation / minimum
         return convert_to_score_micros(slope / error)
 
@@ -91,26 +109,22 @@ def measure_turn(
     """`history` must have every version up to `parent_version`, and is not modified.
 
     Long turns of a `recipe` without preconditioning soon outdate `gradient`, so they get their own.
-    If pay requires more examples than half of a turn, `gradient` scores the turns that their own
-    is too small to measure.
+    If pay requires many more examples, a slope that is already conclusive is extrapolated to them.
     """
     arguments = runner, secret_data, history, limits, metric, parent_version, parent, child
     measure_delta = partial(_measure_delta, *arguments, generator, recipe)
-    if recipe is None or recipe.is_preconditioned:
+    turn_size = limits.step_count * recipe.batch_size if recipe else 0
+    if recipe is None or recipe.is_preconditioned or turn_size < _MIN_OWN_EXAMPLE_COUNT:
         return measure_delta(gradient)
-    turn_size = limits.step_count * recipe.batch_size
-    count = min(max(turn_size // 4, gradient.min_example_count), gradient.example_count)
-    if min(count, turn_size // 4) < _MIN_OWN_EXAMPLE_COUNT:
-        return measure_delta(gradient)
-    is_sufficient = count <= turn_size // 2
     anchor = interpolate_weights(parent, gradient.anchor, _OWN_ANCHOR_SHARE)
-    count = count if is_sufficient else turn_size // 4
-    measurement = measure_delta(
-        compute_secret_gradient(runner, anchor, secret_data, generator, example_count=count)
-    )
-    if is_sufficient or measurement.compute_score_micros() >= _MIN_OWN_SCORE_MICROS:
-        return measurement
-    return measure_delta(gradient)
+    compute_gradient = partial(compute_secret_gradient, runner, anchor, secret_data, generator)
+    first_count = max(turn_size // 4, _MIN_OWN_EXAMPLE_COUNT)
+    count = min(max(first_count, gradient.min_example_count), gradient.example_count)
+    if 2 * first_count < count:
+        measurement = measure_delta(compute_gradient(example_count=first_count))
+        if measurement.compute_score_micros() >= _CONCLUSIVE_SCORE_MICROS:
+            return measurement._replace(example_count=count)
+    return measure_delta(compute_gradient(example_count=count))
 
 
 def _measure_delta(
@@ -182,6 +196,7 @@ def _measure_delta(
         reference_deviation=limits.slope_deviation,
         example_count=gradient.example_count,
         max_span_cosine=_MAX_FILTERED_SPAN_COSINE if has_filtered_limit else _MAX_SPAN_COSINE,
+        norm_ratio=metric.compute_delta_norm(parent, child) / limits.reference_norm,
     )
 
 

@@ -65,9 +65,13 @@ class Auditor:
             signature.estimate_max_cosine, await self._fetch_signatures(unread)
         )
         measurement = measurement._replace(cosine=max(measurement.cosine, cosine))
-        score_micros, subject_hash = measurement.compute_score_micros(), compute_subject_hash(turn)
+        score_micros = measurement.compute_score_micros(includes_size=turn.rules_version < 5)
+        subject_hash = compute_subject_hash(turn)
         report = ReportAudit(turn.turn_id, subject_hash, score_micros, measurement.example_count)
-        if turn.rules_version < 5 or turn.submission is None:
+        if turn.rules_version < 5:
+            return report
+        report = replace(report, size_percent=measurement.compute_size_percent())
+        if turn.submission is None:
             return report
         encrypted_signature = signature.encrypt_signature(turn.submission.weights_hash)
         return replace(report, delta_signature=encrypted_signature)

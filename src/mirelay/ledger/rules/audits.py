@@ -18,10 +18,15 @@ def report_audit(
     require_subject(report.subject_hash, turn)
     if turn.audit is not None:
         raise RequestError(ErrorCode.STATE_CONFLICT, f"Turn {turn.turn_id} is already audited.")
-    if report.delta_signature is not UNSET and state.rules_version < 5:
-        raise RequestError(ErrorCode.MALFORMED_REQUEST, "delta_signature requires rules_version=5.")
-    reward = compute_reward(state, turn, report.score_micros)
+    for name in "delta_signature", "size_percent":
+        if getattr(report, name) is not UNSET and state.rules_version < 5:
+            raise RequestError(ErrorCode.MALFORMED_REQUEST, f"{name} requires rules_version=5.")
     audit = Audit(
-        validator_index, reward, report.score_micros, report.example_count, report.delta_signature
+        validator_index,
+        compute_reward(state, turn, report),
+        report.score_micros,
+        report.example_count,
+        report.delta_signature,
+        report.size_percent,
     )
     return [events.TurnAudited(turn.turn_id, audit)]

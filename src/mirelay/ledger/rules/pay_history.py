@@ -3,36 +3,46 @@
 from collections import Counter
 from collections.abc import Iterator
 
+from msgspec import UNSET
+
 from mirelay.ledger.rules.pay_scale import PAY_HISTORY_LENGTH, PayScale, derive_pay_scale
 from mirelay.ledger.state import LedgerState
+from mirelay.protocol.commands import ReportAudit
 from mirelay.protocol.pay import PayOutlook
-from mirelay.protocol.records import Outcome, Turn
+from mirelay.protocol.records import Audit, Outcome, Turn
 
 _MIN_QUOTA = 2  # Scores per account.
 
 
-def compute_reward(state: LedgerState, turn: Turn, score_micros: int) -> int:
+def compute_reward(state: LedgerState, turn: Turn, report: ReportAudit) -> int:
     scale = _derive_balanced_scale(state, turn.parent_version)
-    return scale.compute_reward(state.get_terms(turn).max_reward, score_micros)
+    max_reward = state.get_terms(turn).max_reward
+    return scale.compute_reward(max_reward, report.score_micros, _get_size_percent(report))
 
 
 def create_pay_outlook(state: LedgerState) -> PayOutlook | None:
-    *_, example_count = next(_iterate_scores(state, state.head.version), ("", 0, 0))
-    return _derive_balanced_scale(state, state.head.version).create_outlook(example_count)
+    counts = (audit.example_count or 0 for _, audit in _iterate_audits(state, state.head.version))
+    return _derive_balanced_scale(state, state.head.version).create_outlook(next(counts, 0))
+
+
+def _get_size_percent(audit: Audit | ReportAudit) -> int:
+    return 100 if audit.size_percent is UNSET else audit.size_percent
 
 
 def _derive_balanced_scale(state: LedgerState, last_version: int) -> PayScale:
     """Use the newest scores, under the lowest quota per account that yields enough of them."""
-    counts, ranked_scores = Counter[str](), []
-    for account_id, score_micros, _ in _iterate_scores(state, last_version):
+    counts, ranked_audits = Counter[str](), []
+    for account_id, audit in _iterate_audits(state, last_version):
         counts[account_id] += 1
-        ranked_scores.append((max(counts[account_id], _MIN_QUOTA), score_micros))
-    ranked_scores.sort(key=lambda item: item[0])
-    return derive_pay_scale([score for _, score in reversed(ranked_scores)])
+        ranked_audits.append((max(counts[account_id], _MIN_QUOTA), audit))
+    ranked_audits.sort(key=lambda item: item[0])
+    audits = [audit for _, audit in reversed(ranked_audits)]
+    scores_micros = [audit.score_micros or 0 for audit in audits]
+    return derive_pay_scale(scores_micros, list(map(_get_size_percent, audits)))
 
 
-def _iterate_scores(state: LedgerState, last_version: int) -> Iterator[tuple[str, int, int]]:
-    """Yield each comparable score with its account and its `example_count`, newest first.
+def _iterate_audits(state: LedgerState, last_version: int) -> Iterator[tuple[str, Audit]]:
+    """Yield each audit with a comparable score, and its turn's account, newest first.
 
     Scores of earlier rules have no `example_count`, and those of a much smaller sample are lower.
     """
@@ -45,4 +55,4 @@ def _iterate_scores(state: LedgerState, last_version: int) -> Iterator[tuple[str
         if turn.audit and (count := turn.audit.example_count) and not is_overturned:
             if 3 * count <= 2 * (max_count := max(max_count, count)):
                 return
-            yield turn.account_id, turn.audit.score_micros or 0, count
+            yield turn.account_id, turn.audit

@@ -22,6 +22,7 @@ _SUSPENDED_SHAPE = (4, 8)
 
 _MIN_SAMPLE_SIZE, _MAX_SAMPLE_SIZE = 8, 64
 _MEASURABLE_LEVEL = 5
+_MIN_FULL_SIZE_PERCENT = 12  # Otherwise a majority of negligible deltas would get full pay.
 _MAX_MEDIAN_WITHOUT_THRESHOLD = 3
 _EXAMPLE_COUNT_STEP, _MAX_EXAMPLE_FACTOR = 1024, 64
 
@@ -30,9 +31,11 @@ class PayScale(NamedTuple):
     shares_micros: list[int]  # Of `max_reward`, by level.
     shape: tuple[int, int]
     mean_level_micros: int
+    full_size_percent: int  # A smaller turn earns proportionally less.
 
-    def compute_reward(self, max_reward: int, score_micros: int) -> int:
-        return max_reward * self.shares_micros[_get_level(score_micros)] // MICROS_PER_UNIT
+    def compute_reward(self, max_reward: int, score_micros: int, size_percent: int = 100) -> int:
+        reward = max_reward * self.shares_micros[_get_level(score_micros)] // MICROS_PER_UNIT
+        return min(reward, -(-reward * size_percent // self.full_size_percent))  # Rounds up.
 
     def create_outlook(self, example_count: int) -> PayOutlook | None:
         """A level's excess over that of noise grows with the square root of `example_count`."""
@@ -47,10 +50,12 @@ class PayScale(NamedTuple):
         )
 
 
-def derive_pay_scale(recent_scores_micros: Sequence[int]) -> PayScale:
+def derive_pay_scale(
+    recent_scores_micros: Sequence[int], recent_sizes_percent: Sequence[int] = ()
+) -> PayScale:
     """Select the first shape under which noise earns at most `_MAX_NOISE_PERCENT`.
 
-    The newest score comes last.
+    The newest score and the newest size come last.
     """
     levels = list(map(_get_level, recent_scores_micros[-_MAX_SAMPLE_SIZE:]))
     # The first scores of a chain can be ten times as high as those that follow.
@@ -65,7 +70,9 @@ def derive_pay_scale(recent_scores_micros: Sequence[int]) -> PayScale:
         mean = MICROS_PER_UNIT * sum(shares[level] for level in levels) // len(levels)
         if 100 * noise <= _MAX_NOISE_PERCENT * mean:
             break
-    return PayScale(shares, shape, MICROS_PER_UNIT * sum(levels) // len(levels))
+    sizes = sorted(recent_sizes_percent[-_MAX_SAMPLE_SIZE:]) or [100]
+    full_size = max(sizes[len(sizes) // 2] * 2 // 3, _MIN_FULL_SIZE_PERCENT)
+    return PayScale(shares, shape, MICROS_PER_UNIT * sum(levels) // len(levels), full_size)
 
 
 def _compute_shares(levels: Sequence[int], exponent: int, threshold: int) -> list[int]:

@@ -79,6 +79,7 @@ class OfflineChain:
         self._samples.append(self._checker.copy_detector.sample_weights(model.weights))
         self._history = DeltaHistory(len(model.weights.parameters), seed)
         self._scores_micros = deque[int](maxlen=PAY_HISTORY_LENGTH)
+        self._sizes_percent = deque[int](maxlen=PAY_HISTORY_LENGTH)
         self._refusal_count = 0  # Of the head's children.
         blob, manifest = model.metric_blob, model.weights.manifest
         metric = decode_metric(blob, manifest) if blob else create_euclidean_metric(manifest)
@@ -176,12 +177,13 @@ class OfflineChain:
             generator=self._probe_generator if is_probe else self._generator,
         )
         score_micros = measurement.compute_score_micros()
-        reward = derive_pay_scale(list(self._scores_micros)).compute_reward(
-            self.parameters.max_reward, score_micros
-        )
+        size_percent = measurement.compute_size_percent()
+        scale = derive_pay_scale(list(self._scores_micros), list(self._sizes_percent))
+        reward = scale.compute_reward(self.parameters.max_reward, score_micros, size_percent)
         if not is_probe:
             self.append_version(child)
             self._scores_micros.append(score_micros)
+            self._sizes_percent.append(size_percent)
             self._run_periodic_jobs()
         return result._replace(credits=reward, score_micros=score_micros)
 

@@ -1,0 +1,36 @@
+"""A turn that changes the losses far less than most recent turns earns proportionally less."""
+
+import pytest
+
+from mirelay.protocol.commands import ReportAudit
+from mirelay.protocol.errors import ErrorCode
+from tests.ledger.driver import VALIDATORS, WINDOW_MS, LedgerDriver, get_refusal_code
+
+
+def run_turn(driver, size_percent):
+    """Return the reward. A full one is 22."""
+    turn_id = driver.complete_turn(driver.add_account())
+    report = ReportAudit(
+        turn_id, driver.hash_turn(turn_id), 50_000, 1024, size_percent=size_percent
+    )
+    driver.send(VALIDATORS[1], report)
+    driver.advance_time(WINDOW_MS)
+    return driver.state.turns[turn_id].audit.reward
+
+
+@pytest.mark.parametrize(
+    ("recent_size", "size", "expected_reward"),
+    [(100, 71, 22), (100, 9, 3), (400, 50, 5), (35, 25, 22), (35, 800, 22), (2, 2, 4), (0, 0, 0)],
+)
+def test_reward_follows_the_size_relative_to_recent_turns(recent_size, size, expected_reward):
+    driver = LedgerDriver.create_funded()
+    for _ in range(8):
+        run_turn(driver, recent_size)
+    assert run_turn(driver, size) == expected_reward
+
+
+def test_rules_4_refuse_a_size():
+    driver = LedgerDriver.create_funded(rules_version=4)
+    turn_id = driver.complete_turn()
+    report = ReportAudit(turn_id, driver.hash_turn(turn_id), 50_000, 1024, size_percent=50)
+    assert get_refusal_code(driver.send(VALIDATORS[1], report)) is ErrorCode.MALFORMED_REQUEST
