@@ -1,5 +1,7 @@
 """`mirelay status` says what to expect."""
 
+import itertools
+
 import pytest
 from msgspec.structs import replace
 
@@ -42,17 +44,18 @@ def test_forecast_follows_turns_of_a_similar_size():
     assert forecast_pay(rewards[:4], CollectionSize(121), 100) is None
 
 
-@pytest.mark.parametrize("false_count", [1, 10**6])
 @pytest.mark.parametrize(
-    "false_turn_count",
+    ("false_count", "false_turn_count"),
     [
-        2,
+        *itertools.product([1, 10**6], [2, 8]),
+        (3000, 2),
         pytest.param(
+            3000,
             8,
             marks=pytest.mark.xfail(
                 strict=True,
                 raises=AssertionError,
-                reason="F1847: over a tenth of the sizes are false",
+                reason="F1847: over a tenth of the sizes are false and plausible",
             ),
         ),
     ],

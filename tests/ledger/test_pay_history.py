@@ -5,7 +5,6 @@ import pytest
 from mirelay.ledger.overview import create_network_status
 from mirelay.protocol.pay import PayOutlook
 from tests.ledger.driver import WINDOW_MS, LedgerDriver
-from tests.support.known_bugs import expect_failure
 
 HONEST_SCORE, HONEST_REWARD = 200_000, 22
 
@@ -34,12 +33,12 @@ def test_accounts_with_the_latest_turns_hardly_raise_the_scale():
     assert run_group_turns(driver, 1, 1, HONEST_SCORE) >= 0.75 * HONEST_REWARD
 
 
-@expect_failure("F291: three accounts with high scores cut honest pay by a quarter")
-def test_accounts_with_the_latest_turns_do_not_raise_the_scale():
-    driver = LedgerDriver.create_funded()
+@pytest.mark.parametrize(("rules_version", "expected_reward"), [(5, HONEST_REWARD), (4, 17)])
+def test_accounts_with_the_latest_turns_do_not_raise_the_scale(rules_version, expected_reward):
+    driver = LedgerDriver.create_funded(rules_version=rules_version)
     run_group_turns(driver, 32, 128, HONEST_SCORE)
     run_group_turns(driver, 3, 32, 5 * HONEST_SCORE)
-    assert run_group_turns(driver, 1, 1, HONEST_SCORE) == HONEST_REWARD
+    assert run_group_turns(driver, 1, 1, HONEST_SCORE) == expected_reward
 
 
 def test_many_accounts_with_few_turns_do_not_lower_the_scale():

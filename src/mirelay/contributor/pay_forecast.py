@@ -12,6 +12,7 @@ from mirelay.protocol.types import Message, Natural, Positive
 _FILE_NAME = "collection-size.json"
 _MIN_NEIGHBOR_COUNT, _MAX_NEIGHBOR_COUNT = 5, 19
 _SIZE_EXPONENT = 0.5
+_MAX_SIZE_RATIO = 16
 
 
 class CollectionSize(StateFile, frozen=True):
@@ -54,7 +55,16 @@ def save_collection_size(
 
 
 def _remove_extreme_sizes(rewards: Sequence[TurnReward]) -> list[TurnReward]:
-    """Nobody verifies `example_count`, so the smallest and the largest tenth do not count."""
+    """Nobody verifies `example_count`, so the smallest and the largest tenth do not count.
+
+    Nor does a size far from the median, which bounds the effect of any minority of false ones.
+    """
+    median = statistics.median_high(item.example_count for item in rewards)
+    rewards = [
+        item
+        for item in rewards
+        if 1 / _MAX_SIZE_RATIO <= item.example_count / median <= _MAX_SIZE_RATIO
+    ]
     counts, margin = sorted(item.example_count for item in rewards), len(rewards) // 10
     return [item for item in rewards if counts[margin] <= item.example_count <= counts[-1 - margin]]
 

@@ -15,21 +15,22 @@ _MIN_QUOTA = 2  # Scores per account.
 
 
 def compute_reward(state: LedgerState, turn: Turn, report: ReportAudit) -> int:
-    scale = _derive_balanced_scale(state, turn.parent_version)
+    scale = _derive_balanced_scale(state, turn.parent_version, turn.rules_version)
     max_reward = state.get_terms(turn).max_reward
     return scale.compute_reward(max_reward, report.score_micros, _get_size_percent(report))
 
 
 def create_pay_outlook(state: LedgerState) -> PayOutlook | None:
     counts = (audit.example_count or 0 for _, audit in _iterate_audits(state, state.head.version))
-    return _derive_balanced_scale(state, state.head.version).create_outlook(next(counts, 0))
+    scale = _derive_balanced_scale(state, state.head.version, state.rules_version)
+    return scale.create_outlook(next(counts, 0))
 
 
 def _get_size_percent(audit: Audit | ReportAudit) -> int:
     return 100 if audit.size_percent is UNSET else audit.size_percent
 
 
-def _derive_balanced_scale(state: LedgerState, last_version: int) -> PayScale:
+def _derive_balanced_scale(state: LedgerState, last_version: int, rules_version: int) -> PayScale:
     """Use the newest scores, under the lowest quota per account that yields enough of them."""
     counts, ranked_audits = Counter[str](), []
     for account_id, audit in _iterate_audits(state, last_version):
@@ -38,7 +39,7 @@ def _derive_balanced_scale(state: LedgerState, last_version: int) -> PayScale:
     ranked_audits.sort(key=lambda item: item[0])
     audits = [audit for _, audit in reversed(ranked_audits)]
     scores_micros = [audit.score_micros or 0 for audit in audits]
-    return derive_pay_scale(scores_micros, list(map(_get_size_percent, audits)))
+    return derive_pay_scale(scores_micros, list(map(_get_size_percent, audits)), rules_version)
 
 
 def _iterate_audits(state: LedgerState, last_version: int) -> Iterator[tuple[str, Audit]]:

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from mirelay.protocol.pay import LEVEL_MICROS, MAX_LEVEL, PayOutlook
+from mirelay.protocol.rules_versions import MAX_RULES_VERSION
 from mirelay.protocol.types import MICROS_PER_UNIT
 
 PAY_HISTORY_LENGTH = 256
@@ -22,6 +23,7 @@ _SUSPENDED_SHAPE = (4, 8)
 
 _MIN_SAMPLE_SIZE, _MAX_SAMPLE_SIZE = 8, 64
 _MEASURABLE_LEVEL = 5
+_OUTLIER_DIVISOR = 8
 _MIN_FULL_SIZE_PERCENT = 12  # Otherwise a majority of negligible deltas would get full pay.
 _MAX_MEDIAN_WITHOUT_THRESHOLD = 3
 _EXAMPLE_COUNT_STEP, _MAX_EXAMPLE_FACTOR = 1024, 64
@@ -51,7 +53,9 @@ class PayScale(NamedTuple):
 
 
 def derive_pay_scale(
-    recent_scores_micros: Sequence[int], recent_sizes_percent: Sequence[int] = ()
+    recent_scores_micros: Sequence[int],
+    recent_sizes_percent: Sequence[int] = (),
+    rules_version: int = MAX_RULES_VERSION,
 ) -> PayScale:
     """Select the first shape under which noise earns at most `_MAX_NOISE_PERCENT`.
 
@@ -64,8 +68,12 @@ def derive_pay_scale(
     levels += [max([_MEASURABLE_LEVEL, *levels])] * (_MIN_SAMPLE_SIZE - len(levels))
     # While scores are high, a delta that is derived from public versions reaches a share of them.
     min_threshold = (levels[len(levels) // 2] - _MAX_MEDIAN_WITHOUT_THRESHOLD) // 3
+    max_level = 2 * levels[len(levels) // 2]
+    if rules_version >= 5:  # A few accounts with high scores must not lower the others' pay.
+        max_level = min(max_level, levels[-1 - len(levels) // _OUTLIER_DIVISOR])
+    max_level = max(max_level, 2 * _MEASURABLE_LEVEL)
     for shape in (*_EVEN_SHAPES, *_UNEVEN_SHAPES, _SUSPENDED_SHAPE):
-        shares = _compute_shares(levels, shape[0], max(shape[1], min_threshold))
+        shares = _compute_shares(levels, shape[0], max(shape[1], min_threshold), max_level)
         noise = sum(item * shares[level] for level, item in enumerate(_NOISE_MICROS))
         mean = MICROS_PER_UNIT * sum(shares[level] for level in levels) // len(levels)
         if 100 * noise <= _MAX_NOISE_PERCENT * mean:
@@ -75,8 +83,10 @@ def derive_pay_scale(
     return PayScale(shares, shape, MICROS_PER_UNIT * sum(levels) // len(levels), full_size)
 
 
-def _compute_shares(levels: Sequence[int], exponent: int, threshold: int) -> list[int]:
-    max_level = max(2 * levels[len(levels) // 2], 2 * _MEASURABLE_LEVEL)  # For the scale.
+def _compute_shares(
+    levels: Sequence[int], exponent: int, threshold: int, max_level: int
+) -> list[int]:
+    """A level above `max_level` counts as that for the scale."""
     total = sum(min(level, max_level) ** exponent for level in levels if level > threshold) or 1
     shares = (
         _MEAN_SHARE_MICROS * len(levels) * level**exponent // total
