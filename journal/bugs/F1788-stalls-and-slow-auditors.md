@@ -1,4 +1,4 @@
-# F1788: a stale poll, slow auditors, and commands on busy cores (partly fixed)
+# F1788: a stale poll, slow auditors, and commands on busy cores
 
 **Found by** model-run readings of the journal and of deleted tests.
 
@@ -9,5 +9,9 @@ Three in a row made the client take a new device id. That refusal is now ignored
 Both of the last two must be slow, since the first of a block computes a gradient. With a full backlog, a slow validator still gets audits. If all audits outlast an interval, the gating validator
 is tried with two of them an hour. `tests/scheduling/test_slow_auditors.py` shows it.
 
-**Commands on busy cores, not reproduced.** `network init` twice stayed at 0% for 15 minutes, and two commands of the tutorial stalled, with the default number of threads on cores that other processes used.
-The suspected cause is OpenMP's active waiting, which only simulations turn off. No reproduction was attempted and there is no test, since it would time the machine. `OMP_WAIT_POLICY=PASSIVE` is left to try.
+**Commands on busy cores, fixed.** `network init` twice stayed at 0% for 15 minutes, and two commands of the tutorial stalled, with the default number of threads on cores that other processes used.
+An OpenMP thread spins for 300,000 rounds at each barrier, and so takes the core from the thread for which it waits. Only simulations had turned that off. Every command now sets `OMP_WAIT_POLICY=PASSIVE`, unless its user has set a value.
+On two cores of a loaded host, beside two busy loops, `init` of `examples/network.toml` had not ended after 180 s, and with passive waiting took 87 s, one run each. The stall of 15 minutes was not reproduced at its full length.
+
+**Its cost.** On four idle cores, the same `init` with `step_count = 60` takes 49.8 s instead of 35.4 s (medians of three alternating runs, ranges 48.7 to 50.5 and 34.9 to 37.7), and 9% less CPU time. That model is tiny, so its threads
+meet most often. Larger models were not timed. `tests/test_wait_policy.py` reads the spin count of a command's process.
