@@ -25,9 +25,10 @@ clients hold checkpoints of A from its first entry on. The two cannot be merged,
 One history loses confirmed entries whatever happens, and only the operator knows which payments have left.
 
 **The last write.** A log does not know that its last write is committed, so the leader replaced it like any uncommitted entry. But a cold start is unanimous, and the newest log wins it. If the first conflicting entry is a cold start of a later term,
-this log was therefore absent from it, and its end may be committed. The replica now reports two histories, if it was restored, its loss was accepted, or its keys were ever reissued.
+this log was therefore absent from it, and its end may be committed. The replica now reports two histories, if it was restored or its keys were ever reissued, and its log is not damaged.
 
 The first version had no such condition. It stopped an honest replica in 1 of 300 seeds of each of the schedules `moved_replica` (120) and `salvaged_log` (271), with ends that were never committed.
+The second still included a log whose loss was accepted, and stopped the recovery of `test_stale_log_page.py`, whose damaged log ends in a replaced entry.
 A disk that returns after a recovery with `--keep-keys` has the same state as those, so it still drops that write. After a real recovery, such a rare replica waits until its `data/` is moved aside.
 
 **Cost.** One field in the status. The process keeps running, so monitoring must read `network status`.

@@ -5,7 +5,7 @@ import random
 import pytest
 
 from mirelay.consensus.errors import HistoryConflictError
-from mirelay.consensus.log import HardState, LogWrite
+from mirelay.consensus.log import HardState, LogLoss, LogWrite
 from mirelay.consensus.messages import AppendRequest, Entry, Rejoin
 from mirelay.consensus.node import RaftConfig, RaftNode
 from tests.consensus.memory_log_store import MemoryLogStore
@@ -48,3 +48,9 @@ def test_recovery_without_a_disk_does_not_replace_its_last_write(options):
 def test_ordinary_election_replaces_the_last_write_and_any_replaces_a_rejoin():
     assert not is_last_write_kept(is_cold_start=False, has_reissued_keys=True)
     assert not is_last_write_kept(Rejoin(0, 7), has_reissued_keys=True)
+
+
+@pytest.mark.parametrize("is_accepted", [False, True])
+def test_stale_end_of_a_damaged_log_is_replaced(is_accepted):
+    loss = LogLoss(is_accepted=is_accepted)
+    assert not is_last_write_kept(log_loss=loss, has_reissued_keys=True)

@@ -131,6 +131,7 @@ class NodeState:
         """
         return (
             (self.is_loss_declared or self.has_reissued_keys)
+            and self.log_loss is None  # A damaged log can end in a stale page.
             and isinstance(entry.payload, Rejoin)
             and entry.payload.is_cold_start
             and entry.term > self.log.last_term
