@@ -55,9 +55,9 @@ class Model:
             and (get_album(path) in confirmed or self.seeds[path] in self.labelled_seeds)
         }.difference(*self.pattern_seeds.values(), *self.review_seeds.values())
 
-    def create_path(self, seed):
+    def create_path(self, seed, albums=ALBUMS):
         self.name_count += 1
-        self.seeds[path := f"{self.random.choice(ALBUMS)}/{self.name_count}.jpg"] = seed
+        self.seeds[path := f"{self.random.choice(albums)}/{self.name_count}.jpg"] = seed
         (self.workspace.root / path).parent.mkdir(parents=True, exist_ok=True)
         return self.workspace.root / path
 
@@ -77,6 +77,12 @@ class Model:
         (self.workspace.root / (path := self.choose_path())).rename(
             self.create_path(self.seeds.pop(path))
         )
+
+    async def move_labelled_photo(self):
+        """A random path rarely has a label. In `Camera`, only that label allows it."""
+        if paths := [path for path, seed in self.seeds.items() if seed in self.labelled_seeds]:
+            path = self.random.choice(paths)
+            (self.workspace.root / path).rename(self.create_path(self.seeds.pop(path), ["Camera"]))
 
     async def delete_photo(self):
         del self.seeds[path := self.choose_path()]
@@ -175,7 +181,12 @@ async def test_uploads_have_exactly_the_allowed_examples(workspace, seed):
     for _ in range(4):
         await model.add_photos()
     actions = [model.add_photos, model.copy_photo, model.move_photo, model.delete_photo]
-    actions += [model.tag_photo, model.rename_data, model.restart_process]
+    actions += [
+        model.tag_photo,
+        model.rename_data,
+        model.restart_process,
+        model.move_labelled_photo,
+    ]
     actions += 3 * [model.run_command, model.review_photos] + 4 * [model.advance_turn]
     for _ in range(ACTION_COUNT):
         action = model.random.choice(actions)
