@@ -21,6 +21,9 @@ with 1,500 digits and 75 concatenations of 20:
 
 At 0.01, none of the 1,575 matched another. At 0.04, one matches 1.1 others on average, so an exclusion can skip and list another take of the same word.
 
+Tones that differ by under 1 Hz have the same spectra, which merged 91 of 104 synthetic recordings. So a recording with 98% of its power in 7 bins, or above 2,094 Hz, matches only a conversion with its name.
+None of the 3,150 recordings of speech is such a tone.
+
 **What failed.** The first fix stored a hash of the name, format and length. It missed a renamed file, and an exclusion of `alice/001.wav` skipped `bob/001.mp3`.
 With 32 bands and frames of 32 ms, two takes of a digit were as close as 0.005, and frames of 128 ms missed more MP3 copies.
 

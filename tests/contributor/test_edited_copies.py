@@ -98,6 +98,13 @@ def test_part_of_a_used_recording_is_used(speech):
     assert speech.count_unused() == 0
 
 
+def test_tones_of_almost_the_same_pitch_are_different_recordings(speech):
+    for frequency in (440.3, 440.6, 3000, 3000.3):
+        write_tone(path := speech.data / f"{frequency}.wav", frequency)
+        path.with_suffix(".txt").write_text("Ja")
+    assert speech.count_unused() == 5
+
+
 def test_recording_and_its_conversion_count_once(speech):
     convert_recording(speech.data / "a.wav", "mp3")
     assert speech.count_unused() == 1

@@ -22,6 +22,8 @@ _MIN_SAMPLE_COUNT = 2 * _FRAME_LENGTH  # A shorter recording matches only by its
 # it applies only to an exclusion, and to the same name in another format.
 _STRICT_DISTANCE, LOOSE_DISTANCE = 0.01, 0.04
 _MAX_LOG_SPREAD_DIFFERENCE = 0.1
+# Different tones can have the same spectra. Speech has more power outside its strongest bins.
+_PEAK_BIN_COUNT, _MIN_RESIDUAL_SHARE = 7, 0.02
 _CHUNK_SIZE = 256
 _SIGNATURE_TYPE = np.dtype(
     [
@@ -29,6 +31,7 @@ _SIGNATURE_TYPE = np.dtype(
         ("stem_hash", "<u4"),
         ("suffix_hash", "<u4"),
         ("log_spread", "<f4"),
+        ("is_tone", "?"),  # It then matches only a conversion with its name.
         ("spectra", "u1", len(_CELL_CENTERS) * _BIN_COUNT),
     ]
 )
@@ -43,7 +46,10 @@ def compute_recording_signature(samples: NDArray[np.int16], path: bytes) -> byte
         padded = np.pad(samples.astype(np.float32), _FRAME_LENGTH)
         frames = np.lib.stride_tricks.sliding_window_view(padded, _FRAME_LENGTH)[::_FRAME_STEP]
         spectra = np.fft.rfft(frames * np.hanning(_FRAME_LENGTH).astype(np.float32))
-        powers = np.abs(spectra[:, _FIRST_BIN : _FIRST_BIN + _BIN_COUNT]) ** 2
+        all_powers = np.abs(spectra[:, _FIRST_BIN:]) ** 2
+        powers = all_powers[:, :_BIN_COUNT]
+        residual = np.sort(powers.sum(axis=0))[:-_PEAK_BIN_COUNT].sum()
+        signature["is_tone"] = residual < _MIN_RESIDUAL_SHARE * all_powers.sum()
         energies, times = powers.sum(axis=1, dtype=np.float64), np.arange(len(powers))
         offsets = times - np.average(times, weights=energies)
         spread = np.sqrt(np.average(offsets**2, weights=energies))
@@ -95,6 +101,7 @@ class RecordingComparison:
             distances = 1 - _normalize_spectra(chunk[:, 0]) @ self._directions[window].T
             is_match = distances <= np.where(is_conversion, LOOSE_DISTANCE, max_distance)
             is_match &= abs(own["log_spread"] - chunk["log_spread"]) <= _MAX_LOG_SPREAD_DIFFERENCE
+            is_match &= is_conversion | ~(own["is_tone"] & chunk["is_tone"])
             rows, columns = np.nonzero(is_match)
             np.minimum.at(matches, self._order[window][columns], positions[rows])
         return matches
