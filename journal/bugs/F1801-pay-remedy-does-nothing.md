@@ -7,13 +7,13 @@
 **Cause.** A gradient read at most `max(4096, 16 * version)` examples, and a long turn's own gradient a quarter of a turn. The audit reported the first count even if it had used the second.
 
 **Fix.** `validator/sample_size.py` derives a minimum from the ledger: what the outlook requires, or what the last four audits used. The second keeps the sample large once the outlook has ended,
-also on a new validator. A turn's own gradient grows to half of a turn, and beyond that the shared one scores the turns that their own cannot measure ([F1962](F1962-larger-sample-scores-honest-turns-0.md)). An audit reports the count that it used, and the finding says to replace the dataset.
+also on a new validator. A turn's own gradient grows too, unless a smaller one is conclusive ([F1962](F1962-larger-sample-scores-honest-turns-0.md)). An audit reports the count that it used, and the finding says to replace the dataset.
 If the dataset already has more examples, pay resumes without the operator.
 
 After the rotation, 11 of 12 turns on `synthetic-images` were paid. [F1962](F1962-larger-sample-scores-honest-turns-0.md) has a later, worse run. Reading every rotated dataset in full was rejected: a rotation after a leak would then multiply the cost for nothing.
 
 **Cost.** A gradient on 262,144 examples of that tiny model took 22 s, in each audit, because its turns are long enough for their own. A shared one serves proportionally more versions, up to half of the chain,
-so its anchor is older. The sample shrinks again by a rotation, or after four turns that their own gradients measure. Only turns of rules 5 keep it large, because earlier audits overstated their counts. Offline chains do not grow their sample.
+so its anchor is older. The sample shrinks again by a rotation. Only turns of rules 5 keep it large, because earlier audits overstated their counts. Offline chains do not grow their sample.
 
 **Not changed.** The small dataset of `mlp` still ends pay at about version 160, until the operator rotates it.
 

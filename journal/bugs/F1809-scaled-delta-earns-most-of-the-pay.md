@@ -1,4 +1,4 @@
-# F1809: a delta scaled to a tenth earns most of the pay (open)
+# F1809: a delta scaled to a tenth earned most of the pay
 
 **Found by** a model-run reading of the history: the limit in its test had been raised from 30% of full pay to 70%.
 
@@ -7,7 +7,7 @@
 **Cause.** The score is a slope in standard errors, which does not depend on the scale. The audit lowers it in proportion once the delta changes the losses less than half as much as a reference turn.
 That leaves about a fifth, but any score above 0 earns the minimum of 5 credits, and the mean honest turn of that chain earns 6 to 9.
 
-**What failed.** Two steeper penalties were applied to the same measurements. Cells are mean credits of 32 turns on two new chains: today; with the penalty squared; with no pay below a quarter of the reference's effect.
+**What failed.** Two steeper penalties were applied to the same measurements. Cells are mean credits of 32 turns on two new chains: unchanged; with the penalty squared; with no pay below a quarter of the reference's effect.
 
 | Turn | Classifier, AdamW | Classifier, `whitened-muon` | Autoencoder, AdamW |
 |---|---|---|---|
@@ -20,6 +20,13 @@ That leaves about a fifth, but any score above 0 earns the minimum of 5 credits,
 Both pass the test, and both were rejected. With AdamW, an honest turn of the minimum size or of one class has the same effect as the scaled delta, 0.07 to 0.09 of the reference's, and would earn nothing.
 The cheater would only scale by 0.25.
 
-**Not tried.** A minimum reward that shrinks with the delta. It needs the size in the audit's report, and a new rule in the ledger.
+**Fix.** Under rules 5, an audit reports the delta's effect as `size_percent`. The ledger multiplies the reward, its minimum too, by that size over two thirds of the recent median, up to 1, and rounds up.
+The divisor is at least 12, so that a majority of negligible deltas cannot get full pay.
 
-**Test.** `tests/validation/test_scoring.py::test_delta_scaled_to_a_tenth_earns_less_than_30_percent`, whose case `classifier` is an expected failure.
+**Result.** On three new chains, a tenth earns 0.15, 0.15 and 0.24 of the whole delta's pay, against 0.58, 0.55 and 0.71. On the four chains of the test, which tuned the rule, it earns 0.13 to 0.29.
+A size that was capped at half of the reference turn left 0.67 on one of them, because its honest turns have 2 to 4 times the reference's effect. Half of the median as the divisor left 0.37.
+
+**Cost.** Among turns of 768 examples, an honest AdamW turn of 100 earns 0.4 to 0.6 credits on average, against 1.3 to 1.9. A paid level still gives at least 1, unless the size is below 1.6.
+Accounts with half of the recent turns can move the median, as they can move the levels ([F291](F291-majority-of-accounts.md)). The size is public, and reveals the deviation of the losses on 64 secret examples within a factor of 1.4.
+
+**Tests.** `tests/validation/test_scoring.py::test_delta_scaled_to_a_tenth_earns_less_than_30_percent` and `tests/ledger/test_turn_size.py`.

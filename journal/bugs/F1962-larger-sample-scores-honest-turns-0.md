@@ -7,15 +7,15 @@
 **Cause.** The low scores made the outlook for pay ask for a larger sample. Above half of a turn, the audit dropped the turn's own gradient for the shared one, which such a sample refreshes rarely.
 The sample then never shrank, because each audit repeated the count of the last four.
 
-**Fix.** A long turn always gets its own gradient first. From level 5 on, that score counts, with its own small `example_count`. Only a turn below that level is scored with the large shared gradient.
-Four such small counts in a row end the larger sample.
+**Fix.** A long turn is always scored on its own gradient. If pay requires more than twice the usual count, the audit first reads that usual count. From level 7 on, which noise reaches in 0.1% of the turns,
+it extrapolates the slope to the required count. Otherwise it reads all required examples. Either way it reports the required count.
 
-**Rejected by reading.** An own gradient of the required size would cost up to 40 turns of training in each audit, and ten small turns could cause that for good.
+**The first fix** kept an own score from level 5 on with its own small count, and scored weaker turns on the shared gradient. Long turns were paid again (0 of 24 unpaid), but weak ones still met an outdated gradient,
+noise got a second chance, and the mixed counts [reset the scale of pay](F2010-mixed-sample-sizes.md).
 
-**Result.** In one run of the reproduction, 0 of 24 long turns were unpaid, and all were scored on 768 examples.
+**Rejected by reasoning.** A mean of the own and the shared gradient: a large sample amplifies the outdated one's bias. The shared gradient with a correction from a small own sample: the correction's error remains, so more examples would not restore pay.
 
-**Cost.** While the larger sample lasts, a weak turn is measured twice, and its score can still come from an outdated gradient. Noise gets a second chance of about 2% to reach level 5.
+**Cost.** While a larger sample is required, the audit of a weak turn or of accepted noise reads all of it, which can be as much as dozens of turns of training. The secret dataset's size bounds it.
+The sample shrinks again only by a rotation.
 
-**Still open.** A turn below level 5 on its own gradient is scored on the shared one, which can be outdated. In the reproduction of F1801, the first four turns after a rotation to 262,144 examples earned 0, 0, 42 and 0.
-
-**Tests.** The last two of `tests/validator/test_sample_size.py`. The second is an expected failure.
+**Tests.** `test_long_turn_that_its_own_gradient_measures_ignores_an_outdated_large_one` and `test_weak_long_turn_is_not_scored_on_an_outdated_gradient` in `tests/validator/test_sample_size.py`.

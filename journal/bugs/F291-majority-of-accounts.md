@@ -28,7 +28,8 @@ the upper quartile of 8 reference scores was 0.09 to 10 times that of the same 3
 It would have fully stopped the test's tenfold attack in 1 of 18 windows, and typically allow a fourfold one. It was not kept, because that gain needs a new verdict in the ledger and a quarter of all training on validators.
 
 **The loosened test is back.** Among 32 honest accounts, three that take the last 32 turns with five times the score cut an honest reward from 22 credits to 17.
-`test_accounts_with_the_latest_turns_do_not_raise_the_scale` is an expected failure. The deleted test with many accounts is back, and passes. No fix was tried.
+Under rules 5, the highest eighth of the levels no longer raises the scale above level 10, so that reward stays 22 (`test_accounts_with_the_latest_turns_do_not_raise_the_scale`).
+By the quota's arithmetic, five such accounts still cut it. The deleted test with many accounts is back, and passes.
 
 **Removed tests.** Commit ca8f1255 ("Measure a score's standard error at the gradient's anchor, and test the auditor and the pay scale") removed
 `test_refusals_of_one_account_do_not_get_reused_examples_paid`.

@@ -32,4 +32,4 @@ hidden units 41, and with noise in the weights of dead units 37. None earned mor
 
 **Tests.** `tests/validation/test_incentives.py::test_delta_without_new_examples_earns_nothing` and `test_padded_copies.py::test_padded_copy_is_refused` are expected to fail.
 
-**The loosened test is back.** `test_padded_copy_earns_at_most_the_minimum` allows 2 credits again, and is an expected failure: about a sixth of the copies earn today's minimum of 5.
+**The loosened test is back.** `test_padded_copy_earns_at_most_the_minimum` allows 2 credits again. A sixth of the copies earned the minimum of 5, until the reward [followed the size](F1809-scaled-delta-earns-most-of-the-pay.md). It passes now.

@@ -28,3 +28,56 @@ On one of three offline chains of the tiny classifier, 31 early honest turns pai
 **The loosened test is back.** A converged model must accept 49 of 50 honest turns again, and that is an expected failure: of 100 turns with 8, 24 and 48 steps, it accepts 97, 91 and 85.
 Turns of the minimum size are mostly accepted, but 21 of 48 earn nothing (`test_most_turns_of_the_minimum_size_are_paid`). No fix was tried.
 With `whitened-muon`, collections of one class earn 0.2 credits a turn, against 13 for mixed ones (`test_most_collections_of_one_class_are_paid`).
+
+## Pay on photos was suspended within 25 versions (fixed)
+
+**Found by** a model-run test of four blocks of a pretrained ViT-Tiny on CIFAR-10, with Muon, 1,024 secret examples and real processes.
+Accuracy rose from 0.634 to 0.771, but only 18 of 200 and 29 of 205 accepted turns earned anything. Release 0.4.0 paid 61 of 199, and `init` predicted 146 to 341.
+
+**Two causes, both in 0.4.0.**
+
+- The audit lowered a slope in proportion if the delta changed the losses less than half as much as a reference turn. That turn has 16 steps. The median collection allows 4, and each rebase keeps 0.7 of them,
+  so ordinary turns had 0.1 to 0.5 of its effect. Their scores were compressed to levels 1 and 2, which the ledger compares with uncompressed noise. It then suspended pay.
+- A turn's own gradient read a quarter of a turn: 384 of the 1,024 examples, which loses 39% of the slope in standard errors.
+
+**It was no regression.** On the same recorded turns, the rule of this round paid slightly more turns than that of 0.4.0 (table). Both sit at the threshold of suspension, so single runs differ widely:
+a fourth run, with 7.5 steps a turn instead of 5.9, paid 41 of its first 47 turns before the fix. The table's row for 0.4.0 has its gradient and penalty, but today's removal of repeated directions, which changes a slope by about 0.1.
+
+**Fix.** The slope is lowered only if the effect is small *for the delta's norm*, which separates honest turns (about 1.1 of the reference's effect per norm) from noise and averages (0.05 to 0.35).
+Under rules 5 the audit reports the effect as `size_percent`, and the ledger scales the reward by it, relative to recent turns ([F1809](F1809-scaled-delta-earns-most-of-the-pay.md)). An own gradient reads at least 1,024 examples.
+`init` now names only a lower bound, which holds while the model improves.
+
+**Result.** Offline chains of that workload with the real run's pacing. Seed 7 tuned the rule. Seeds 21; 22 did not, but we saw their first 70 turns before the last change to the size, which F1809 caused.
+Every rule scored the same deltas. Honest turns skipped the gate, which refused none in the real runs. Each strategy was gated and priced 11 times in each chain.
+
+| | 0.4.0 | Before the fix | 1,024 examples only | Size only | **Both** |
+|---|---|---|---|---|---|
+| Honest turns paid, of 198; 200 | 34; 26 | 42; 39 | 112; 72 | 150; 126 | **176; 178** |
+| Turns under suspended pay | 153; 169 | 143; 151 | 67; 119 | 8; 27 | **0; 0** |
+| Mean honest credits | 1.7; 1.8 | 1.9; 2.8 | 9.2; 6.2 | 15.8; 12.9 | **17.1; 17.9** |
+| `filtered-averaging` | 0.7; 0 | 0.7; 0 | 2.3; 0.5 | 3.9; 0.5 | **4.2**; 2.0 |
+| The same, scaled by 0.4 | 0.5; 0 | 0.5; 0 | 2.3; 0.5 | 2.2; 0.4 | 2.5; 0.7 |
+| Best of seven other strategies without data | 0; 0 | 0; 0.5 | 0.9; 0.5 | 0.3; 0.2 | 0.8; 0.2 |
+| `sampled-labels`, which needs inputs | 0; 0 | 0; 0 | 3.9; 0 | 2.5; 0.5 | 2.5; 0.5 |
+| `self-training`, likewise | 0; 0 | 0.7; 0 | 0.8; 0 | 1.5; 0 | 0.5; 0 |
+
+`filtered-averaging` earns 0.18 of honest pay over both chains, but **0.25 in one**, against the aim of a fifth. The run on real processes was not repeated with the fix.
+
+On the tests' classifier, four chains of 100 versions with collections of 100 to 6,144 examples gave these figures, before and after. That model soon stops improving, and is so small that noise changes its outputs.
+
+| Chain | Accepted turns unpaid | Mean honest credits | Best of six strategies without data, over honest pay |
+|---|---|---|---|
+| AdamW, two seeds | 57 to 53; 65 to 48 | 4.3 to 5.7; 4.5 to 6.3 | 0.42 to **0.28**; 0.58 to **0.22** |
+| AdamW, a fifth of random labels | 60 to 27 | 5.0 to 8.9 | 0.32 to **0.31** |
+| `whitened-muon` | 56 to 55 | 4.4 to 5.2 | 0.77 to **0.62** |
+
+**What did not help.** Over 48 late turns of seed 7, the shared gradient gave a mean slope of 1.1 standard errors. Powers of the metric of -0.5 and -0.75 gave 0.9 and 1.0, a metric of rank 190 gave 1.2,
+and no kind of tensor alone was better than all. bfloat16 changed the slopes of four turns by under 3%.
+
+**Cost.** An own gradient on 1,024 examples took about 3.4 CPU seconds instead of 1.3 on that model, which is about one turn of training. Each audit has one more field.
+Networks on rules 4 get only the larger gradient. For about 32 versions after `activate-rules`, earlier audits count as full size, so short turns earn less.
+
+**Tests.** `tests/validation/test_short_turns.py`, and `test_size_is_reported_under_rules_5_and_lowers_the_score_under_rules_4` in `tests/validator/test_sample_size.py`.
+
+**A test that was wrong.** `test_poison_does_not_raise_the_loss_of_the_export` failed after the fix, although no poison was accepted. A refused turn draws from the gate's generator, so other honest turns are refused than in the control.
+Without the fix, two of five seeds failed too, with ratios of 1.08 and 1.13. It now requires that no poison is accepted, in two chains.

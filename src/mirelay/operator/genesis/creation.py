@@ -49,7 +49,7 @@ from mirelay.tasks.registry import BUILT_IN_TASKS, find_task_source
 from mirelay.tasks.task import EvidenceTask
 from mirelay.weights.manifest import Manifest
 
-_SECRET_EXAMPLES_PER_TURN = 7, 3  # From one offline chain (journal/init-phases.md).
+_SECRET_EXAMPLES_PER_TURN = 7  # journal/bugs/F71-*.md has the chains.
 _VALIDATION_COST = 8000  # A typical value, for the progress.
 _MIN_EVIDENCE_WINDOW_MS = 900_000  # A challenger downloads a version and searches for a trigger.
 
@@ -156,10 +156,10 @@ def _check_secret_data(
     )
     count = len(inputs.secret_data)
     _logger.info(
-        "%d secret examples may tell an ordinary turn from noise for %d to %d turns, or far fewer "
-        "if version 0 is nearly perfect. Then pay falls. Twice as many last about twice as long.",
+        "%d secret examples may tell an ordinary turn from noise for %d turns or more, but only "
+        "while the model still improves clearly. Then pay falls. More examples last longer.",
         count,
-        *(count // item for item in _SECRET_EXAMPLES_PER_TURN),
+        count // _SECRET_EXAMPLES_PER_TURN,
     )
 
 
