@@ -72,6 +72,8 @@ def test_resaved_files_have_the_same_payments(tmp_path, texts):
         ([encode_payments("f" * 64, PAYMENTS).decode()], "another network"),
         ([TEXT + FIRST_ROW], "pay-01 is listed twice"),
         ([TEXT, TEXT.replace(",77,", ",78,")], "pay-02 is listed twice"),
+        ([TEXT, TEXT.replace(",77,", ",unpaid,")], "Row 2 of batch 1 is listed twice"),
+        ([TEXT + ",1,,,unpaid,,,2 of 2"], "Row 2 of batch 1 is listed twice"),
     ],
     ids=lambda value: value if isinstance(value, str) else "",
 )

@@ -187,8 +187,9 @@ def test_stallers(tmp_path):
 @cover_benchmarks("secret_scanners")
 def test_secret_scanners(tmp_path):
     (tmp_path / "manual.txt").write_text(create_text(0, 100))
+    (tmp_path / "notes.txt").write_text("The database password is: hX7#pq92Lm\n")
     result = json.loads(run_python("-m", "benchmarks.secret_scanners", "mirelay", tmp_path))
-    assert result["flagged"] == "0/1"
+    assert (result["flagged"], result["flagged_paths"]) == ("1/2", [str(tmp_path / "notes.txt")])
 
 
 @cover_benchmarks("step")

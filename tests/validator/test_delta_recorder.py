@@ -57,6 +57,26 @@ async def test_successful_retry_ends_the_loss_for_all_readers(chain):
     assert shared_losses.truncate_lineage(records, 20) == records
 
 
+@pytest.mark.parametrize("is_inverse", [False, True])
+async def test_undo_that_a_restored_backup_lacks_is_forgotten(chain, tmp_path, is_inverse):
+    """F1925: this validator would otherwise judge differently from one that has just started."""
+    restored = test_audits.RandomChain(tmp_path)
+    for item in (chain, restored):
+        deltas = item.append_versions(6)
+        item.revert_version(6)
+    if is_inverse:
+        chain.append_delta(-deltas[2])
+        chain.inverted_versions[8] = 3
+    else:
+        chain.revert_version(2)
+    await chain.start_auditor()
+    restored.revert_version(5)
+    auditor = await restored.start_auditor()
+    with restored.recorder.open_history(restored.metric) as history:
+        assert history.list_undone_versions() == [5, 6, 7, 8]
+    assert await restored.score_delta(auditor, deltas[2]) == 0
+
+
 async def audit_versions_and_lose_disk(chain):
     """Return the deltas, of which the archive then supplies none."""
     auditor, deltas = await chain.start_auditor(), [chain.draw_delta() for _ in range(20)]

@@ -29,7 +29,7 @@ _SCHEMA = """
     PRAGMA synchronous = NORMAL;
     CREATE TABLE IF NOT EXISTS seeds (id INTEGER PRIMARY KEY, seed);
     CREATE TABLE IF NOT EXISTS deltas (
-        version INTEGER PRIMARY KEY, weights_hash, is_undone, signature, checksum
+        version INTEGER PRIMARY KEY, weights_hash, is_undone, signature, checksum, undoing_version
     );
     CREATE INDEX IF NOT EXISTS unread ON deltas (version) WHERE signature IS NULL;
     CREATE INDEX IF NOT EXISTS undone ON deltas (version) WHERE is_undone = 1;
@@ -102,7 +102,7 @@ class DeltaHistory:
     def add_version(self, version: int, weights_hash: str = "", *, is_undone: bool = False) -> None:
         """Add the next version. It is unread until `add_sketch` is called for it."""
         self._database.execute(
-            "INSERT INTO deltas VALUES (?, ?, ?, NULL, ?)",
+            "INSERT INTO deltas VALUES (?, ?, ?, NULL, ?, NULL)",
             (version, weights_hash, is_undone, self._compute_checksum(version, b"") + is_undone),
         )
 
@@ -123,15 +123,20 @@ class DeltaHistory:
             (version - _KEPT_DIRECTION_COUNT,),
         )
 
-    def mark_undone(self, first_version: int, last_version: int) -> None:
+    def mark_undone(self, first_version: int, last_version: int, undoing_version: int) -> None:
         """An undone delta keeps its pay, and it can improve the model again at any later time."""
         self._database.execute(
-            "UPDATE deltas SET is_undone = 1, checksum = checksum + 1 "
+            "UPDATE deltas SET is_undone = 1, checksum = checksum + 1, undoing_version = ? "
             "WHERE is_undone = 0 AND version BETWEEN ? AND ?",
-            (first_version, last_version),
+            (undoing_version, first_version, last_version),
         )
 
     def delete_version(self, version: int) -> None:
+        self._database.execute(
+            "UPDATE deltas SET is_undone = 0, checksum = checksum - 1, undoing_version = NULL "
+            "WHERE is_undone = 1 AND undoing_version = ?",
+            (version,),
+        )
         self._database.execute("DELETE FROM directions WHERE version = ?", (version,))
         self._database.execute("DELETE FROM deltas WHERE version = ?", (version,))
 

@@ -115,16 +115,17 @@ class DeltaRecorder:
             with self.open_history(metric) as history:
                 while records := await self._fetch_next_records(history, last_version):
                     for record in records:
+                        version, inverted_version = record.version, record.inverted_version
                         if record.restored_version is not None:
-                            history.mark_undone(record.restored_version + 1, record.version)
+                            history.mark_undone(record.restored_version + 1, version, version)
                             # It can make lost versions recent or undone, and needed the archive.
                             self._skipped_versions.clear()
                             self._lost_versions.forget_losses()
-                        if record.inverted_version:
-                            history.mark_undone(record.inverted_version, record.inverted_version)
-                            self._skipped_versions.discard(record.inverted_version)
+                        if inverted_version:
+                            history.mark_undone(inverted_version, inverted_version, version)
+                            self._skipped_versions.discard(inverted_version)
                         history.add_version(
-                            record.version, record.weights_hash, is_undone=record.turn_id is None
+                            version, record.weights_hash, is_undone=record.turn_id is None
                         )
 
     async def _fetch_next_records(self, history: DeltaHistory, last_version: int) -> list[Version]:

@@ -96,6 +96,7 @@ def load_payments(network_id: str, paths: Iterable[Path]) -> list[Payment]:
                 )
             payments[payment.payment_id] = path, payment
     _require_every_row(all_rows)
+    _require_consistent_rows(all_rows)
     # A batch exists also if none of its rows was paid.
     batches = sorted({row.batch for row in all_rows if row.payment is None})
     unpaid = [Payment(batch, "", "", 0, "", {}) for batch in batches]
@@ -114,6 +115,18 @@ def _require_every_row(rows: Iterable[_Row]) -> None:
                 f"No --paid-file has row {number} of {row_count} of batch {batch}. Pass the file "
                 "that has it. If you deleted it because it was not paid, add a row with only "
                 f"batch={batch}, row='{number} of {row_count}' and amount=unpaid."
+            )
+
+
+def _require_consistent_rows(rows: Sequence[_Row]) -> None:
+    """An unedited copy beside the corrected file would withhold the payment for good."""
+    unpaid_rows = {(row.batch, row.position) for row in rows if row.payment is None}
+    for batch, position, payment in rows:
+        if payment and position and (batch, position) in unpaid_rows:
+            raise PayoutError(
+                f"Row {position[0]} of batch {batch} is listed twice: with amount=unpaid, and with "
+                f"amount={payment.amount}. Keep the one that says what was paid under "
+                f"payment_id={payment.payment_id}."
             )
 
 

@@ -1,0 +1,14 @@
+# F1924: a row that one file called unpaid counted as paid
+
+**Found by** reading, in two independent, model-run tests at 21e9e3c1. A unit test confirmed it.
+
+**Symptom.** If the unedited export lay in `paid/` beside the corrected file, a row with `amount=unpaid` was silently taken as paid, and its payee
+never got it.
+
+**Cause.** Only rows with an amount were compared with each other.
+
+**Fix.** A row that is listed both ways is refused, like one with two amounts.
+
+**Cost.** None.
+
+**Test.** Two cases of `operator/test_payout_files.py::test_ambiguous_or_altered_file_is_refused`.
