@@ -77,6 +77,7 @@ async def test_renamed_conversion_is_the_same_recording(speech, tmp_path, state,
     if state != "unused":
         original.unlink()
     copy.rename(speech.data / f"b.{suffix}").with_suffix(".txt").write_text("Ja!")
+    assert state != "used" or speech.count_unused() == 0
     # Another speaker's recording has the original's name, length and transcript.
     convert_recording(other := write_speech(speech.data / "bob/a.wav", 1), "mp3")
     other.unlink()
