@@ -170,6 +170,7 @@ async def test_restore_without_new_keys_keeps_a_replica_revoked(
     await restore_network(network)
     if is_accepted:
         await network.operator.accept_restore()
+        network.cluster.kill_node(Role.REPLICA, 2)  # It exits once it learns of its revocation.
     directory = network.cluster.layout.get_node_directory(Role.REPLICA, 2)
     async with NetworkClient(network.invite, timeout_s=TIMEOUT_S) as client:
         await confirm_current_view(client)
