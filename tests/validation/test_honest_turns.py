@@ -58,7 +58,6 @@ def test_most_collections_of_one_class_are_paid():
     assert sum(chain.submit_child(item, is_probe=True).credits > 0 for item in children) > 8
 
 
-@expect_failure("F1213: at a low loss, the fitted parabola is mostly sampling noise")
 def test_direction_of_steering_does_not_depend_on_the_sample():
     chain = GrowingChain(24, **PRECONDITIONED_FIELDS | {"learning_rate": 2.0})
     for _ in range(8):

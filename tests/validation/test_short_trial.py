@@ -28,10 +28,10 @@ def run_trial(tmp_path_factory):
     for version in range(8):
         indices = sample + 1024 * (4 + version)
         head = train_recipe_turn(runner, recipe, [head], version, dataset, indices, metric=metric)
-    recipe = replace(recipe, learning_rate=DIVERGING_RATE)
-    arguments = runner, recipe, measure_metric(runner, head, dataset, sample), head, 8
+    metric = measure_metric(runner, head, dataset, sample)
 
-    def run_trial(example_count):
+    def run_trial(example_count, rate=DIVERGING_RATE):
+        arguments = runner, replace(recipe, learning_rate=rate), metric, head, 8
         secret_data = create_subset(dataset, np.arange(example_count))
         return [
             is_rate_unstable(*arguments, secret_data, np.random.default_rng(seed), 1000)
@@ -45,6 +45,9 @@ def test_trial_on_4096_secret_examples_finds_the_divergence(run_trial):
     assert any(run_trial(4096))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F1761: the trial has only 8 updates")
 def test_trial_on_1024_secret_examples_finds_the_divergence(run_trial):
     assert all(run_trial(1024))
+
+
+def test_trial_on_1024_secret_examples_allows_a_stable_rate(run_trial):
+    assert not any(run_trial(1024, 1.5))

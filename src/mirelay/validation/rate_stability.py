@@ -8,7 +8,7 @@ from collections.abc import Callable
 import numpy as np
 
 from mirelay.tasks.metric.metric import Metric
-from mirelay.tasks.task import Dataset
+from mirelay.tasks.task import Dataset, Indices
 from mirelay.tasks.training.recipe import RecipeSettings
 from mirelay.tasks.training.recipe_training import run_recipe_step, start_recipe_session
 from mirelay.tasks.training.runner import ModelRunner
@@ -17,7 +17,8 @@ from mirelay.weights.model_weights import Weights
 MAX_STABLE_RATE = 1.0  # Polyak steps on a quadratic loss diverge only above 2.
 
 _MAX_UPDATE_COUNT = 32
-_EVALUATED_EXAMPLE_COUNT = 256
+_EVALUATED_EXAMPLE_COUNT, _HELD_OUT_EXAMPLE_COUNT = 256, 128
+_MAX_HELD_OUT_RATIO = 2.0  # Of the losses after and before a trial of the full length.
 
 
 def is_rate_unstable(
@@ -34,10 +35,12 @@ def is_rate_unstable(
     """Return whether a long turn raises the loss of its own examples.
 
     It has one epoch, because a model that has memorized its examples takes small steps at any rate.
+    If `secret_data` is too small for that, the growth of the held-out loss is extrapolated too.
     """
     size = min(max_step_count * recipe.batch_size, _MAX_UPDATE_COUNT * recipe.update_example_count)
-    indices = generator.permutation(len(secret_data))[:size]
-    sample = indices[:_EVALUATED_EXAMPLE_COUNT]
+    order, rate = generator.permutation(len(secret_data)), recipe.learning_rate or 0
+    is_extrapolated = len(order) < size and rate > MAX_STABLE_RATE
+    held_out, indices = np.split(order[:size], [is_extrapolated * _HELD_OUT_EXAMPLE_COUNT])
     with start_recipe_session(
         runner, recipe, head, secret_data, indices, seed=0, metric=metric
     ) as session:
@@ -45,6 +48,12 @@ def is_rate_unstable(
             on_step()
             run_recipe_step(session, recipe, version)
         child = session.get_live_weights()
-    before, after = (runner.compute_losses(item, secret_data, sample) for item in (head, child))
-    is_counted = np.isfinite(before)
-    return not after[is_counted].sum() <= before[is_counted].sum()
+
+    def exceeds_ratio(sample: Indices, ratio: float) -> bool:
+        before, after = (runner.compute_losses(item, secret_data, sample) for item in (head, child))
+        is_counted = np.isfinite(before)
+        return not after[is_counted].sum() <= ratio * before[is_counted].sum()
+
+    return exceeds_ratio(indices[:_EVALUATED_EXAMPLE_COUNT], 1) or (
+        is_extrapolated and exceeds_ratio(held_out, _MAX_HELD_OUT_RATIO ** (len(indices) / size))
+    )

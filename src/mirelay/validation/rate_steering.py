@@ -13,7 +13,7 @@ from mirelay.tasks.metric.metric import Metric
 from mirelay.tasks.task import Dataset, Indices
 from mirelay.tasks.training.recipe import RecipeSettings
 from mirelay.tasks.training.recipe_training import train_recipe_turn
-from mirelay.tasks.training.runner import ModelRunner
+from mirelay.tasks.training.runner import Losses, ModelRunner
 from mirelay.weights.model_weights import Weights, average_weights
 
 METRIC_EXAMPLE_COUNT = 1024
@@ -21,7 +21,8 @@ METRIC_EXAMPLE_COUNT = 1024
 _MAX_MULTIPLIER = 2.0
 _LOW_SCALE, _HIGH_SCALE = 0.35, 0.62
 _TARGET_CURVATURE, _TRIAL_TARGET_CURVATURE = 0.35, 0.04
-_MAX_EXAMPLE_COUNT = 256
+_MAX_EXAMPLE_COUNT = 512
+_RESAMPLE_COUNT, _CONFIDENCE = 200, 0.95
 _TRIAL_EXAMPLE_COUNT, _MAX_TRIAL_COUNT = 128, 4
 _METRIC_VERSIONS = [4**exponent for exponent in range(1, 16)]
 
@@ -79,12 +80,24 @@ def steer_recipe(
         sample = indices[:METRIC_EXAMPLE_COUNT]
         metric = measure_metric(runner, head, secret_data, sample, recipe.metric)
     if recipe.is_preconditioned and len(versions) > 1:
-        parabola = _measure_parabola(runner, start, head, secret_data, indices[:_MAX_EXAMPLE_COUNT])
+        losses = _measure_losses(runner, start, head, secret_data, indices[:_MAX_EXAMPLE_COUNT])
         # Version 0 is a mean of weights, so it lacks the noise that each later version has.
-        if version <= STEERING_INTERVAL:
-            parabola = parabola._replace(best_scale=max(parabola.best_scale, _LOW_SCALE))
-        rate_factor *= compute_rate_multiplier(parabola)
+        min_scale = _LOW_SCALE if version <= STEERING_INTERVAL else 0.0
+        rate_factor *= _compute_significant_multiplier(losses, min_scale)
     return rate_factor, metric
+
+
+def _compute_significant_multiplier(losses: Losses, min_scale: float) -> float:
+    """Return 1 unless a share `_CONFIDENCE` of bootstrap samples agrees on the direction."""
+
+    def compute_multiplier(sample: Losses) -> float:
+        scale, curvature = fit_parabola(*sample.mean(axis=0).tolist())
+        return compute_rate_multiplier(Parabola(max(scale, min_scale), curvature))
+
+    multiplier = compute_multiplier(losses)
+    samples = np.random.default_rng(0).choice(losses, (_RESAMPLE_COUNT, len(losses)))
+    agreements = [(compute_multiplier(item) - 1) * (multiplier - 1) > 0 for item in samples]
+    return multiplier if np.mean(agreements) >= _CONFIDENCE else 1.0
 
 
 def find_initial_rate(
@@ -103,7 +116,8 @@ def find_initial_rate(
         turn, held_out = generator.choice(len(secret_data), (2, size), replace=False)
         trial = replace(recipe, learning_rate=rate)
         trained = train_recipe_turn(runner, trial, [weights], 0, secret_data, turn, metric=metric)
-        curvature = _measure_parabola(runner, weights, trained, secret_data, held_out).curvature
+        losses = _measure_losses(runner, weights, trained, secret_data, held_out)
+        curvature = fit_parabola(*losses.mean(axis=0).tolist()).curvature
         multiplier = math.sqrt(_TRIAL_TARGET_CURVATURE / curvature) if curvature else 1.0
         rate *= min(max(multiplier, _MAX_MULTIPLIER**-2), _MAX_MULTIPLIER)
         if multiplier > 1 / _MAX_MULTIPLIER:
@@ -111,12 +125,13 @@ def find_initial_rate(
     return rate
 
 
-def _measure_parabola(
+def _measure_losses(
     runner: ModelRunner, start: Weights, end: Weights, dataset: Dataset, indices: Indices
-) -> Parabola:
+) -> Losses:
+    """Return a row for each usable example, with its losses at the start, midpoint and end."""
     points = start, average_weights([start, end]), end
-    losses = np.stack([runner.compute_losses(item, dataset, indices) for item in points])
-    is_finite = np.isfinite(losses).all(axis=0)
-    if 2 * is_finite.sum() < np.isfinite(losses[0]).sum():  # The cause is `end`, not an example.
-        return Parabola(0.0, math.inf)
-    return fit_parabola(*(losses[:, is_finite].sum(axis=1) / max(is_finite.sum(), 1)).tolist())
+    losses = np.stack([runner.compute_losses(item, dataset, indices) for item in points], axis=1)
+    is_finite = np.isfinite(losses).all(axis=1)
+    if 2 * is_finite.sum() < np.isfinite(losses[:, 0]).sum():  # The cause is `end`, not an example.
+        return np.array([[0.0, 0.0, math.inf]])
+    return losses[is_finite] if is_finite.any() else np.zeros((1, 3))
