@@ -49,7 +49,7 @@ from mirelay.tasks.registry import BUILT_IN_TASKS, find_task_source
 from mirelay.tasks.task import EvidenceTask
 from mirelay.weights.manifest import Manifest
 
-_SECRET_EXAMPLES_PER_TURN = 7  # journal/bugs/F71-*.md has the chains.
+_SECRET_EXAMPLES_PER_TURN = 16  # journal/bugs/F71-*.md has the chains.
 _VALIDATION_COST = 8000  # A typical value, for the progress.
 _MIN_EVIDENCE_WINDOW_MS = 900_000  # A challenger downloads a version and searches for a trigger.
 
