@@ -147,6 +147,7 @@ list the open ones. [Fault schedules](fault-schedules.md) describes what the sim
 - [Fault injection](fault-injection.md): faults of real processes, without root.
 - [Separate machines](separate-machines.md): real power losses and links.
 - [The rate on separate machines](rate-on-separate-machines.md): the serial path is the limit.
+- [Where the time goes](where-the-time-goes.md): 200M trained parameters on eight cores, by phase and by process.
 - [The promise check](promise-check.md): an independent checker and its findings.
 - [Earlier reproductions](earlier-reproductions.md): the test that covers each one that no longer reaches its case.
 - [Earlier runs](earlier-runs.md): the long tests before the redesign.

@@ -2,13 +2,17 @@
 
 import torch
 
+from mirelay.validation.secret_checks import SecretChecker
 from tests.support.known_bugs import expect_failure
 from tests.validation.growing_chain import PRECONDITIONED_FIELDS, GrowingChain
 from tests.validation.offline_chain import ClusterTask
+from tests.validation.test_honest_turns import NoisyDataset
 from tests.validator.random_chain import RandomChain
 
 # 18 CPU s a version, at 14.6 ms a pass (journal/validator-scaling.md).
 MAX_PASSES_PER_VERSION = 1233
+# The whole interval of 200 versions an hour, at 40 ms a pass (journal/full-size-run.md).
+MAX_PASSES_PER_GATE = 450
 
 
 class CountingTask(ClusterTask):
@@ -31,6 +35,22 @@ def test_passes_per_version_fit_the_cpu_budget():
         chain.submit_child(child)
         pass_count += task.pass_count
     assert pass_count / (chain.head_version - first_version) <= MAX_PASSES_PER_VERSION
+
+
+@expect_failure("F1787: the chain waits while a doubtful gate evaluates its largest sample twice")
+def test_gate_of_an_honest_turn_fits_the_interval_at_full_size(monkeypatch):
+    def count_passes(checker, *arguments):
+        chain.runner.task.pass_count = 0
+        finding = check_child(checker, *arguments)
+        pass_counts.append(chain.runner.task.pass_count)
+        return finding
+
+    chain = GrowingChain(0, task_type=CountingTask, dataset_type=NoisyDataset)
+    check_child, pass_counts = SecretChecker.check_child, []
+    monkeypatch.setattr(SecretChecker, "check_child", count_passes)
+    for _ in range(48):
+        chain.run_honest_turn()
+    assert max(pass_counts) <= MAX_PASSES_PER_GATE
 
 
 @expect_failure("F1564: the history of deltas is rebuilt from version 0")
