@@ -41,7 +41,7 @@ The head's best rate is below the export's, because averaging removes the noise 
 
 ## Open
 
-**Late in a long chain the rate is a random walk (F1213).** An MLP ran 2,000 turns on 127 repeated collections of Fashion-MNIST. For 450 turns its rate stayed
+**Late in a long chain the rate was a random walk (F1213).** An MLP ran 2,000 turns on 127 repeated collections of Fashion-MNIST. For 450 turns its rate stayed
 between 0.6 and the upper bound of 2.4. Then it ranged over the ledger's whole interval, down to 0.01 and up again. The export ended at 88.9%, against 85.5% after 60 turns,
 but its loss at 0.455 against 0.417. Repeated data overfits, so some reductions were right. At a small `c`, however, `s` is probably mostly sampling noise.
-Requiring a loss difference of two standard errors should fix that, and is untested.
+Steering now [requires significant evidence](bugs/F1213-wandering-rate.md).

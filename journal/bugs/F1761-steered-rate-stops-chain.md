@@ -28,7 +28,16 @@ Contributors exited, some with torch's overflow error, and `network status` said
 Real photos prefer a rate of about 3, and the trial allows it. For a pretrained ResNet-18 on CIFAR-10 at version 16, the gate accepted all 8 turns of 3,072 photos at rates of 2 to 4, and their loss ratios were 0.10 to 0.22.
 So a fixed limit of 2 would have cost accuracy.
 
-**Remaining limit.** With 1,024 secret examples, the trial has only 8 updates. One offline chain with collections of 128 to 12,288 examples then reached a rate of 6.2. It came to version 200, but 8 turns diverged and 43 were refused, at most 6 in a row.
+**A short trial.** With 1,024 secret examples, the trial has only 8 updates. One offline chain with collections of 128 to 12,288 examples then reached a rate of 6.2. It came to version 200, but 8 turns diverged and 43 were refused, at most 6 in a row.
+So a trial that is too short, at a rate above 1, now holds out 128 examples. It fails if their loss, extrapolated geometrically to the full length, would double. On the tiny `synthetic-images`, two trials each:
+
+| Rate | 2 | 3 | 3.8 | 5 |
+|---|---|---|---|---|
+| Held-out loss ratio after 8 updates | 1.02, 1.03 | 1.13, 1.14 | 1.40, 1.41 | 2.7, 2.7 |
+| After 32 | 0.94, 1.00 | 1.50, 1.66 | 215, NaN | NaN |
+| The own examples' ratio after 8, which was the only test | 0.28, 0.29 | 0.41, 0.44 | 0.74, 0.81 | 2.3, 2.6 |
+
+Splitting the 1,024 examples into 32 small updates raised that last ratio only to 1.0 at a rate of 3.8. On a pretrained ViT-Tiny, the trial dropped an early raise to about 3, and allowed 2.9 at version 32. What the new test costs in accuracy was not measured.
 
 **Tried without success.** The table's last column: a model that memorizes its examples takes small steps at any rate, so the trial has one epoch. We did not try to project the delta onto the cap after
 each update, because that changes the training of every turn.
@@ -37,4 +46,26 @@ each update, because that changes the training of every turn.
 resumed after two reports and 20 more failed turns of two contributors. A single stock contributor can reach its limit of 12 failures before that, and must then start again.
 The rule recognizes an account's first failed self-check by the text of its settlement, so a test pins that text.
 
-**Tests.** `ledger/test_stalled_steering.py`, `validation/test_rate_stability.py`, and the last two of `validator/test_undo_flows.py`. `validation/test_short_trial.py` has an expected failure for the remaining limit.
+**Tests.** `ledger/test_stalled_steering.py`, `validation/test_rate_stability.py`, and the last two of `validator/test_undo_flows.py`. `validation/test_short_trial.py` has the short trial.
+
+## Ten chains
+
+All ten reached version 200 without an operator, and none had a diverged turn. They ran in `OfflineChain`, with the product's codec, self-check, gate, audit, pay and steering, but without processes.
+Each had a new seed, `whitened-muon`, a first rate of 1 and 1,024 secret examples. **No turn forfeited,** but these chains have no challenges, so none could.
+
+| Task, examples in a collection | Seed | Turns | Refused | Accepted but unpaid | First suspension of pay | Rates |
+|---|---|---|---|---|---|---|
+| Pretrained ViT-Tiny on CIFAR-10, 100 to 3,000 | 31 | 221 | 21 | 107 | Version 113 | 1 to 2.3 |
+| | 32 | 226 | 26 | 80 | 140 | 1 to 2.2 |
+| Tiny `synthetic-images`, 128 to 12,288 | 41 | 215 | 15 | 20 | None | 1 to 3 |
+| | 44 | 235 | 35 | 23 | None | 1 to 2.6 |
+| | 47 | 244 | 44 | 20 | None | 1 to 2.8 |
+| The tests' classifier, 100 to 6,144 | 42 | 239 | 39 | 160 | 67 | 1 to 3.3 |
+| | 45 | 229 | 29 | 156 | 66 | 0.5 to 3 |
+| The same with a fifth of random labels | 43 | 260 | 60 | 87 | 142 | 0.8 to 1.4 |
+| | 46 | 241 | 41 | 108 | 132 | 0.7 to 1.2 |
+| | 48 | 262 | 62 | 76 | 166 | 0.8 to 1.4 |
+| All | | 2,372 | 372 | 837 | | |
+
+**16% of the turns were refused, against the aim of 3%,** nearly all as `no_benefit` ([F1580](F1580-refusals-at-the-cap.md)). The pretrained chains ran before the change for F291, which affects only levels above 10.
+The classifier is solved when its pay stops. The pretrained models were not: they rose from 72% at version 96 to 75 and 76% ([F71](F71-honest-refusals.md)).

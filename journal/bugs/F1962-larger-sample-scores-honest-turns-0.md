@@ -15,6 +15,8 @@ noise got a second chance, and the mixed counts [reset the scale of pay](F2010-m
 
 **Rejected by reasoning.** A mean of the own and the shared gradient: a large sample amplifies the outdated one's bias. The shared gradient with a correction from a small own sample: the correction's error remains, so more examples would not restore pay.
 
+**Result.** The reproductions of F1962, F2010 and F1801 pass on real processes, in one run each.
+
 **Cost.** While a larger sample is required, the audit of a weak turn or of accepted noise reads all of it, which can be as much as dozens of turns of training. The secret dataset's size bounds it.
 The sample shrinks again only by a rotation.
 
