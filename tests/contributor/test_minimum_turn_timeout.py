@@ -1,16 +1,19 @@
 """The timeout of a turn keeps room for the task's `min_example_count`."""
 
+import asyncio
 import itertools
 
 import pytest
 from msgspec.structs import replace
 
+from mirelay.cli.network import control
 from mirelay.operator.genesis import timing
 from mirelay.operator.genesis.creation import create_initial_model
 from mirelay.protocol.config_files import ConfigError
 from mirelay.simulation.saved_model import load_initial_model, save_initial_model
 from tests.contributor.network import run_network
 from tests.operator.regression_network import write_regression_specification
+from tests.support.commands import run_mirelay
 
 MINIMUM_SOURCE = "RegressionTask.min_example_count = 1024"
 RECIPE = {"learning_rate": 0.003, "batch_size": 32}
@@ -82,3 +85,15 @@ def test_minimum_that_no_turn_can_read_is_refused(tmp_path):
 def test_limits_cover_the_required_steps(tmp_path):
     specification = replace(write_specification(tmp_path), step_count=1)
     assert create_initial_model(specification).limits.max_step_count >= 32
+
+
+async def test_repeated_activation_extends_a_timeout_that_an_interruption_left(
+    network, monkeypatch
+):
+    """F1927"""
+    monkeypatch.setattr(
+        control, "fit_earlier_timeout", lambda item, _: replace(item, turn_timeout_ms=5_000_000)
+    )
+    arguments = "network", "activate-rules", "--directory", network.directory / "network"
+    assert "already active" in (await asyncio.to_thread(run_mirelay, *arguments)).stdout
+    assert await fetch_timeout_ms(network) == 5_000_000

@@ -65,10 +65,12 @@ async def activate_rules(operator: Operator, exempt_members: tuple[str, ...]) ->
     """Switch to this release's rules, once every replica and validator runs it. This is final."""
     async with operator.connect() as client:
         status, record = await client.get_status(), await client.get_recipe(None)
-    if status.rules_version == MAX_RULES_VERSION:
-        return None, [f"Rules version {MAX_RULES_VERSION} is already active."]
-    receipt = await operator.activate_rules(exempt_members)
-    result, lines = describe_receipt(f"Activated rules version {MAX_RULES_VERSION}", receipt)
+    output: Output = None, [f"Rules version {MAX_RULES_VERSION} is already active."]
+    if status.rules_version != MAX_RULES_VERSION:
+        receipt = await operator.activate_rules(exempt_members)
+        output = describe_receipt(f"Activated rules version {MAX_RULES_VERSION}", receipt)
+    result, lines = output
+    # Also for a repeated command, because the first may have been interrupted here.
     parameters = await operator.fetch_parameters()
     if (fitted := fit_earlier_timeout(parameters, record)) != parameters:
         change = await operator.change_parameters(

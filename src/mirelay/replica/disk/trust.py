@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from pathlib import Path
 
 from msgspec.structs import replace
 
@@ -90,6 +91,7 @@ def check_only_copy(directory: DataDirectory, log: SqliteLogStore, counter: Writ
             f"The log in {directory.root} is empty, and this is the only replica. Move that "
             "directory aside, and run `mirelay backup restore`."
             + "".join(f" The damaged or unreadable log is {path}." for path in damaged_paths[:1])
+            + _describe_reversal(damaged_paths)
         )
     if damaged_paths:
         cause = f"was salvaged from {damaged_paths[0]}"
@@ -106,11 +108,21 @@ def check_only_copy(directory: DataDirectory, log: SqliteLogStore, counter: Writ
         f"The log {cause}, and this is the only replica. Committed entries after index "
         f"{last_index} may be lost. Move {directory.root} aside and run `mirelay backup "
         "restore`, or start once with --accept-data-loss to continue from that index."
-        + "".join(
-            f" If the cause was a read error that has ended, move {path} back to {log.path.name}."
-            for path in damaged_paths[:1]
-        )
+        + _describe_reversal(damaged_paths)
     )
+
+
+def _describe_reversal(damaged_paths: list[Path]) -> str:
+    """Return how to undo the first salvage, which set aside a database and its write-ahead log."""
+    if not damaged_paths:
+        return ""
+    first_name = damaged_paths[0].name.removesuffix("-wal")
+    moves = " and ".join(
+        f"{path} back to {path.stem}{path.name.removeprefix(first_name)}"
+        for path in damaged_paths
+        if path.name.removesuffix("-wal") == first_name
+    )
+    return f" If the cause was a read error that has ended, instead move {moves}."
 
 
 def accept_data_loss(log: SqliteLogStore, counter: WriteCounter) -> None:
