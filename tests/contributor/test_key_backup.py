@@ -16,7 +16,9 @@ import pytest
 
 from mirelay.cli.sessions import Session
 from mirelay.contributor.key_backup import KeyBackupError, decode_backup, encode_backup
+from mirelay.contributor.moved_records import require_moved_decisions
 from mirelay.contributor.requirements import Limits
+from mirelay.contributor.selections import load_records
 from mirelay.contributor.state import StateDirectory, StateError
 from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.tokens import Invite
@@ -255,3 +257,17 @@ async def test_restored_account_needs_every_file_of_decisions(workspace, tmp_pat
             shutil.copy(path, workspace.state.path)
         await session._require_moved_records(client)
     assert set(workspace.list_labels()) == {"cat/All/2.jpg"}
+
+
+async def test_account_without_decisions_moves_with_the_documented_files(network, tmp_path):
+    state, restored = await network.create_account(), StateDirectory(tmp_path / "restored")
+    with state.lock_device() as device:
+        data_path = network.create_options().data_path
+        await Session(device, data_path, None, Limits()).verify_contribution(None)
+    restored.restore_key(state.load_key(), state.load_invite())
+    with pytest.raises(StateError, match="no exclusions"):
+        require_moved_decisions(restored)
+    for path in state.path.glob("selection-*.json"):
+        shutil.copy(path, restored.path)
+    require_moved_decisions(restored)
+    assert load_records(restored) == {}

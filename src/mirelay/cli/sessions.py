@@ -44,6 +44,7 @@ from mirelay.contributor.requirements import (
     Requirements,
     fetch_link_requirements,
 )
+from mirelay.contributor.selections import record_absent_decisions
 from mirelay.contributor.sleep_inhibition import inhibit_sleep
 from mirelay.contributor.state import Device
 from mirelay.contributor.stopping import run_with_orderly_stop
@@ -170,6 +171,7 @@ class Session:
             await self._require_moved_records(client)
             # `check` keeps it, because the old machine may take further turns.
             self._device.directory.restore_marker_path.unlink(missing_ok=True)
+            record_absent_decisions(self._device.directory)
             await infer_shown_guarantee(self._device.directory, client, account.turn_ids)
             deposit = (await client.get_parameters()).deposit
             if not account.turn_ids and account.total_balance < deposit:

@@ -28,6 +28,7 @@ from mirelay.tasks.data.selection import (
 from mirelay.tasks.photos.cache import list_indexed_directories
 
 DECISION_FILE_PATTERNS = ("selection-*.json", "review-*.json")
+_NO_DECISIONS_NAME = "selection-none.json"  # A copy shows that the old machine had no other file.
 _SAMPLE_COUNT = 16
 
 
@@ -231,9 +232,17 @@ def update_record(
                 write_file_atomically(path, msgspec.json.encode(content), mode=0o600)
 
 
+def record_absent_decisions(directory: StateDirectory) -> None:
+    if not (_list_decision_files(directory) or (directory.path / _NO_DECISIONS_NAME).exists()):
+        with suppress(OSError):  # Without it, a move only needs `key restore --new-data`.
+            directory.write_file(_NO_DECISIONS_NAME, StateFile())
+
+
 def list_missing_decision_files(directory: StateDirectory) -> list[str]:
     """Each record has both of its files, unless version 0.4.0 was the last to write it."""
-    keys = _list_record_keys(directory) or ["*"]
+    keys = _list_record_keys(directory)
+    if not (keys or (directory.path / _NO_DECISIONS_NAME).exists()):
+        return list(DECISION_FILE_PATTERNS)
     paths = (path for key in keys for path in _list_record_paths(directory, key))
     return [path.name for path in paths if not path.exists()]
 
@@ -287,7 +296,8 @@ def _get_unresolved_root(data_path: Path) -> Path:
 
 
 def _list_decision_files(directory: StateDirectory) -> list[Path]:
-    return [path for pattern in DECISION_FILE_PATTERNS for path in directory.path.glob(pattern)]
+    paths = (path for pattern in DECISION_FILE_PATTERNS for path in directory.path.glob(pattern))
+    return [path for path in paths if path.name != _NO_DECISIONS_NAME]
 
 
 def _list_record_keys(directory: StateDirectory) -> list[str]:
