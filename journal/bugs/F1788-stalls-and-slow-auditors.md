@@ -14,4 +14,14 @@ An OpenMP thread spins for 300,000 rounds at each barrier, and so takes the core
 On two cores of a loaded host, beside two busy loops, `init` of `examples/network.toml` had not ended after 180 s, and with passive waiting took 87 s, one run each. The stall of 15 minutes was not reproduced at its full length.
 
 **Its cost.** On four idle cores, the same `init` with `step_count = 60` takes 49.8 s instead of 35.4 s (medians of three alternating runs, ranges 48.7 to 50.5 and 34.9 to 37.7), and 9% less CPU time. That model is tiny, so its threads
-meet most often. Larger models were not timed. `tests/test_wait_policy.py` reads the spin count of a command's process.
+meet most often. `tests/test_wait_policy.py` reads the spin count of a command's process.
+
+Plain training steps on eight virtual cores of a loaded host were slower too. Other programs may have used those cores. With a spin count of 10,000, the cost varied more, and two processes on the same cores stayed slower.
+
+| Milliseconds a step | Spinning, as before | Passive | `GOMP_SPINCOUNT=10000` |
+|---|---|---|---|
+| ViT-Tiny, 8 threads, three alternating runs | 165 to 203 | 366 to 465 | 202 to 350 |
+| ViT-Small, 8 threads | 479 to 518 | 753 to 1,007 | 577 to 1,106 |
+| ViT-Small, 4 threads | 672 to 733 | 1,002 to 1,080 | 770 to 835 |
+| The `micro` preset, 8 threads, one run | 9.7 | 38 | 12 |
+| Two such processes at once | 1,113 and 1,324 | 58 and 59 | 138 and 144 |
