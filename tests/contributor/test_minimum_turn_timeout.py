@@ -1,6 +1,6 @@
 """The timeout of a turn keeps room for the task's `min_example_count`."""
 
-import asyncio
+import inspect
 import itertools
 
 import pytest
@@ -13,7 +13,6 @@ from mirelay.protocol.config_files import ConfigError
 from mirelay.simulation.saved_model import load_initial_model, save_initial_model
 from tests.contributor.network import run_network
 from tests.operator.regression_network import write_regression_specification
-from tests.support.commands import run_mirelay
 
 MINIMUM_SOURCE = "RegressionTask.min_example_count = 1024"
 RECIPE = {"learning_rate": 0.003, "batch_size": 32}
@@ -94,6 +93,6 @@ async def test_repeated_activation_extends_a_timeout_that_an_interruption_left(
     monkeypatch.setattr(
         control, "fit_earlier_timeout", lambda item, _: replace(item, turn_timeout_ms=5_000_000)
     )
-    arguments = "network", "activate-rules", "--directory", network.directory / "network"
-    assert "already active" in (await asyncio.to_thread(run_mirelay, *arguments)).stdout
+    _, lines = await inspect.unwrap(control.activate_rules.callback)(network.operator, ())
+    assert "already active" in lines[0]
     assert await fetch_timeout_ms(network) == 5_000_000
