@@ -29,7 +29,7 @@ On one of three offline chains of the tiny classifier, 31 early honest turns pai
 Turns of the minimum size are mostly accepted, but 21 of 48 earn nothing (`test_most_turns_of_the_minimum_size_are_paid`). No fix was tried.
 With `whitened-muon`, collections of one class earn 0.2 credits a turn, against 13 for mixed ones (`test_most_collections_of_one_class_are_paid`).
 
-## Pay on photos was suspended within 25 versions (fixed)
+## Pay on photos was suspended within 25 versions (fixed for that workload)
 
 **Found by** a model-run test of four blocks of a pretrained ViT-Tiny on CIFAR-10, with Muon, 1,024 secret examples and real processes.
 Accuracy rose from 0.634 to 0.771, but only 18 of 200 and 29 of 205 accepted turns earned anything. Release 0.4.0 paid 61 of 199, and `init` predicted 146 to 341.
@@ -76,6 +76,11 @@ and no kind of tensor alone was better than all. bfloat16 changed the slopes of 
 
 **Cost.** An own gradient on 1,024 examples took about 3.4 CPU seconds instead of 1.3 on that model, which is about one turn of training. Each audit has one more field.
 Networks on rules 4 get only the larger gradient. For about 32 versions after `activate-rules`, earlier audits count as full size, so short turns earn less.
+
+**Still open: a slope below one standard error.** With `whitened-muon`, two chains of the same model were [suspended at versions 113 and 140](F1761-steered-rate-stops-chain.md#ten-chains), and still gained 3 to 4 points between versions 96 and 200.
+Their sizes were ordinary, but 32 turns from version 97 on had a mean slope of 0.73. A gradient near each parent gave 1.0. It was not adopted: it costs about five such turns, and the attacks were not run on it.
+At a slope of 0.73, no threshold pays most honest turns and standard normal noise under a fifth as often. `init` therefore names one turn for every 16 secret examples, which the earliest suspension of those ten chains, at 66, just meets.
+`tests/ledger/test_pay_scale.py::test_most_turns_with_a_small_benefit_are_paid` is an expected failure.
 
 **Tests.** `tests/validation/test_short_turns.py`, and `test_size_is_reported_under_rules_5_and_lowers_the_score_under_rules_4` in `tests/validator/test_sample_size.py`.
 

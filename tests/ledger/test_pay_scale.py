@@ -7,6 +7,7 @@ import pytest
 
 from mirelay.ledger.rules.pay_scale import derive_pay_scale
 from mirelay.protocol.pay import LEVEL_MICROS, convert_to_score_micros
+from tests.support.known_bugs import expect_failure
 
 
 def compute_reward(recent_levels, level):
@@ -63,6 +64,12 @@ def test_accepted_noise_earns_a_bounded_share_of_the_mean(mean_slope, max_ratio)
 def test_few_turns_earn_under_a_fifth_of_the_mean(mean_slope):
     rewards, _ = simulate_rewards(mean_slope)
     assert np.mean(rewards < rewards.mean() / 5) <= 0.15
+
+
+@expect_failure("F71: pay is suspended while turns still improve the model slowly")
+def test_most_turns_with_a_small_benefit_are_paid():
+    rewards, _ = simulate_rewards(0.6)
+    assert np.mean(rewards > 0) > 0.5
 
 
 @pytest.mark.parametrize("mean_slope", [0, 0.2])
