@@ -423,3 +423,15 @@ That run was stopped before its checker.
 The first whole run with them, seed 1901 at 4dc13dc8 on a busy machine, **failed**: the gate accepted 7 of the 25 such turns that reached a verdict. The six whose ids the report lists changed the loss by -0.001 to 0.077, far below the
 checker's limit of 1.4 for any other turn, and none earned a credit. That is the open [F68](bugs/F68-poison-in-lineage.md). The check was not loosened, so it fails until that is fixed. Whether 0.4.0 accepts as many was not run.
 No other promise was broken, and every mutation was detected.
+
+After [the gate's fourth fix](bugs/F68-poison-in-lineage.md#fourth-fix-small-ascents-and-noise), one run with seed 2002 at cc318217 on 4 cores took 25 minutes, and **failed twice**:
+
+- The gate refused 7 harmful turns before the restore and 2 after it, and accepted one stale ascent at version 670. That raised the loss by 0.003, and was unpaid. F68 is still open.
+- The coverage lacked a race with a revert, so no mutation ran. The ledger has that race. The count required *every* submitter on the parent to be voided, and two earlier ones had been refused. It now requires two of them.
+
+No other promise was broken. The gate refused 8 honest turns before the restore, where 621 were paid. Slow cores give shorter turns and fewer harmful ones, so these counts cannot be compared with those of seed 1901.
+
+## CI runs the checker
+
+The smoke test stopped the run at its first payment, before any check. `tests/smoke/test_promise_check.py` now records a race, a wrong hash, honest turns and a reboot of all five replicas, runs the checker, and alters one item for each of the five promises.
+It has long timeouts, and no random fault or harmful member. It takes a minute. With ten copies on 4 cores, two exceeded the 20 s allowed for a rebuild, so this test allows 300 s. Ten of ten then passed.

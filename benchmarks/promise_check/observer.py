@@ -26,6 +26,8 @@ _logger = logging.getLogger(__name__)
 
 
 class Observer:
+    rebuild_timeout_s = 20
+
     def __init__(
         self, network: Network, invite: str, recorder: Recorder, url: str, phases: list[Phase]
     ) -> None:
@@ -311,7 +313,9 @@ class Observer:
             if version % _WHOLE_MODEL_INTERVAL == 0:
                 paths.append(f"/v1/versions/{version}/weights")
             for path in paths:
-                reply = await client.send_with_retries(path, replica_id=replica_id, timeout_s=20)
+                reply = await client.send_with_retries(
+                    path, replica_id=replica_id, timeout_s=self.rebuild_timeout_s
+                )
                 is_saved, detail = reply["status"] == 200, (replica_id, path, reply["body"])
                 self.recorder.record_assertion("1: every version is rebuilt", is_saved, detail)
                 if not is_saved:
