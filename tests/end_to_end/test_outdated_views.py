@@ -32,6 +32,7 @@ async def test_commands_fail_on_a_minority(start_network, tmp_path):
         ("network", "activate-rules", *operator),
         ("withdraw", "all", "--payout-reference", "payee", *account),
         ("statement", *account),
+        ("challenge", 1, *account),
         ("ledger", "export", "-o", tmp_path / "refused", "--invite", invite),
         ("model", "export", "-o", tmp_path / "refused", "--invite", invite),
         ("model", "export", "--version", 0, "-o", tmp_path / "refused", "--invite", invite),

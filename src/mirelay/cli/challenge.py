@@ -6,10 +6,14 @@ import click
 
 from mirelay.cli.client_options import directory_option
 from mirelay.cli.common import json_option, print_result, run_command
+from mirelay.client.confirmed_reads import confirm_current_view
+from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.challenges import PendingChallenge, challenge_turn
 from mirelay.contributor.pending_requests import PendingRequest
 from mirelay.contributor.state import StateDirectory
 from mirelay.protocol.commands import MAX_EVIDENCE_LENGTH, OpenChallenge
+from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.records import Turn
 from mirelay.protocol.types import MAX_INTEGER
 
 _VERDICTS = {True: "upheld", False: "dismissed", None: "closed with its bond returned"}
@@ -51,7 +55,7 @@ def challenge(
     async def open_challenge() -> None:
         async with directory.create_client() as client:
             pending = PendingRequest(directory, "challenge", PendingChallenge, is_match)
-            turn = await client.get_turn(turn_id)
+            turn = await _fetch_turn(client, turn_id)
             revision = turn.parameters_revision
             bond = max_bond or (await client.get_parameters(revision)).challenge_bond
             request = OpenChallenge(turn_id, bond, evidence)
@@ -66,6 +70,17 @@ def challenge(
                 print_result(result, as_json, text)
 
     run_command(open_challenge())
+
+
+async def _fetch_turn(client: NetworkClient, turn_id: int) -> Turn:
+    """A replica that is cut off, or whose disk is full, denies the turns after its last entry."""
+    try:
+        return await client.get_turn(turn_id)
+    except RequestError as error:
+        if error.code is not ErrorCode.NOT_FOUND:
+            raise
+    await confirm_current_view(client)
+    return await client.get_turn(turn_id)
 
 
 def _read_evidence(path: Path) -> str:

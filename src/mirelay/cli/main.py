@@ -74,7 +74,8 @@ def _hide_system_authorities() -> Iterator[None]:
 
 class _LazyGroup(click.Group):
     def main(self, *args: Any, **kwargs: Any) -> Any:
-        os.environ.update(PASSIVE_WAIT | os.environ)  # Before a subcommand loads torch.
+        if PASSIVE_WAIT.keys().isdisjoint(os.environ):
+            os.environ.update(PASSIVE_WAIT)  # Before a subcommand loads torch.
         with skip_unsafe_finalization():
             return super().main(*args, **kwargs)
 

@@ -1,7 +1,8 @@
 """The variables that limit the threads of NumPy and torch. This module imports neither."""
 
-# On shared cores, an OpenMP thread that spins delays the one for which it waits.
-PASSIVE_WAIT = {"OMP_WAIT_POLICY": "PASSIVE"}
+# On shared cores, an OpenMP thread that spins delays the one for which it waits. A short
+# spin keeps the speed on idle ones (journal/bugs/F1788-stalls-and-slow-auditors.md).
+PASSIVE_WAIT = {"OMP_WAIT_POLICY": "PASSIVE", "GOMP_SPINCOUNT": "3000"}
 
 _THREAD_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS")
 
