@@ -23,3 +23,6 @@ It keeps `internal_port`, which clients do not learn, and which it writes into a
 
 **What failed.** The first version ignored the record if the file had a later generation. An independent, model-run test showed that a `reissue-keys` that was never deployed
 leaves such a file. The record now also has the file's generation.
+
+**A port in use.** An independent, model-run test of this fix moved a replica to another one's machine. The learned address kept the old `internal_port`, so two replicas had the same one, and the recovery stalled.
+`reissue-keys` now refuses that before it changes a key, and names the port to edit. `test_reissue_refuses_a_learned_address_with_the_port_of_another_replica` shows it.

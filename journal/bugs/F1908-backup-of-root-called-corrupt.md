@@ -12,3 +12,6 @@ stays, because a backup has submissions that are not public.
 **Cost.** None.
 
 **Test.** `test_backup_of_another_user_is_not_called_corrupt` in `tests/operator/test_backup_files.py`.
+
+**A second case.** An independent, model-run test of upgrades let root update a backup that the replica's user had made. The one tested blob was then usually readable. Every blob and checkpoint is now tested,
+at one system call each. `test_backup_that_another_user_has_updated_is_not_called_corrupt` shows it.

@@ -12,9 +12,12 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.operator.administration import Operator
 from mirelay.operator.configuration.layout import SIGNING_KEY_FILE
 from mirelay.operator.recovery.replacement import replace_replica
-from mirelay.protocol.config_files import load_config
+from mirelay.protocol.commands import ActivateRules
+from mirelay.protocol.config_files import ConfigError, load_config
+from mirelay.protocol.errors import RequestError
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig
+from mirelay.protocol.rules_versions import MAX_RULES_VERSION
 from mirelay.storage.keys import load_key
 from tests.end_to_end import test_staged_keys
 from tests.end_to_end.test_lost_revocations import require_revoked_validator
@@ -195,3 +198,32 @@ async def test_other_operator_directory_reissues_the_newest_address(
         await Operator.load(tmp_path / "copy").set_paused(True)
     members = Operator.load(tmp_path / "copy").reissue_keys().values()
     assert "https://127.0.0.9:7001" in {member.url for member in members}
+
+
+async def test_reissue_refuses_a_learned_address_with_the_port_of_another_replica(
+    start_network, tmp_path
+):
+    """F1773: the copy keeps the earlier `internal_port`, which may be in use on the new host."""
+    network = await start_network(3)
+    layout = network.cluster.layout
+    shutil.copytree(layout.directory, tmp_path / "copy", ignore=shutil.ignore_patterns("data"))
+    network.cluster.kill_node(Role.REPLICA, 2)
+    port = load_config(layout.get_config_path(Role.REPLICA, 2), ReplicaConfig).internal_port
+    address = {"host": "127.0.0.9", "port": port, "internal_port": 7002}
+    await replace_replica(network.operator, 2, tmp_path / "new", address)
+    await Operator.load(tmp_path / "copy").set_paused(True)
+    with pytest.raises(ConfigError, match=rf"internal_port={port} duplicates .* No key"):
+        Operator.load(tmp_path / "copy").reissue_keys()
+
+
+async def test_leader_reports_its_rules_after_its_keys_were_reissued(start_network):
+    """F1929"""
+    network = await start_network(1)
+    await back_up_network(network)
+    await restore_network(network, should_reissue_keys=True)
+    arguments = "network", "accept-restore", "--directory", network.operator.directory
+    assert (await run_mirelay_process(*arguments))[0] == 0
+    operator = Operator.load(network.cluster.layout.directory)
+    async with operator.create_client() as client:
+        with pytest.raises(RequestError, match=f"replica 0 supports up to {MAX_RULES_VERSION}"):
+            await client.submit_request(operator.key, ActivateRules(MAX_RULES_VERSION + 1))

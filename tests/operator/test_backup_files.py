@@ -172,3 +172,11 @@ def test_backup_of_another_user_is_not_called_corrupt(backup, monkeypatch):
     monkeypatch.setattr("os.access", lambda path, mode: "blobs" not in path.parts)
     with pytest.raises(BackupError, match=r"may not read .*chown"):
         verify_backup(backup.root)
+
+
+def test_backup_that_another_user_has_updated_is_not_called_corrupt(backup, monkeypatch):
+    BlobStore(DataDirectory(backup.root).blob_directory).put(b"a later segment")
+    for blob_path in backup.root.glob("store/blobs/*"):
+        monkeypatch.setattr("os.access", lambda path, mode, denied=blob_path: path != denied)
+        with pytest.raises(BackupError, match=rf"may not read .*{blob_path.name}"):
+            verify_backup(backup.root)

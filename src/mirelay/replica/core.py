@@ -475,10 +475,11 @@ class ReplicaCore:
             self.proposer = Proposer(
                 node, self.get_ledger(), self.inventory, self._entry_reader, self._random
             )
-            self.proposer.rules_support.record_version(
-                Role.REPLICA, self.peers.replica_id, rules_versions.MAX_RULES_VERSION
-            )
             request = self._transfer_request
             term_ms = request.min_term_ms if request and request.term + 1 == node.term else 0
             self._handover_policy = HandoverPolicy(node, self.health, term_ms, now_ms)
+        if self.proposer is not None:  # `accept-restore` replaces this member while it leads.
+            self.proposer.rules_support.record_version(
+                Role.REPLICA, self.peers.replica_id, rules_versions.MAX_RULES_VERSION
+            )
         return outcomes

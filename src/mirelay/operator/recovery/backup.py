@@ -187,9 +187,10 @@ def _create_manifest(directory: Path, network_id: str) -> None:
 
 
 def _list_stored_files(directory: Path) -> list[Path]:
-    """Return the log and one blob, which show who has written the backup."""
+    """Any run of `backup create` can have been another user's."""
     backup = DataDirectory(directory)
-    paths = [backup.log_path, *itertools.islice(backup.blob_directory.glob("blobs/*"), 1)]
+    paths = [backup.log_path, *backup.blob_directory.glob("blobs/*")]
+    paths += backup.checkpoint_directory.glob("*")
     return [path for path in paths if path.exists()]
 
 

@@ -20,6 +20,7 @@ from mirelay.client.generation_file import GenerationFile
 from mirelay.client.network_client import NetworkClient
 from mirelay.operator.configuration.layout import CONFIG_FILE
 from mirelay.operator.configuration.node_files import PRIVATE_FILE_MODE
+from mirelay.operator.configuration.specification import check_distinct_ports
 from mirelay.operator.monitoring.health import fetch_replica_health, get_majority_count
 from mirelay.operator.recovery.remaining_majority import fetch_majority_problems
 from mirelay.operator.recovery.replaced_addresses import (
@@ -179,10 +180,12 @@ def _load_configs(
 ) -> dict[Path, NodeConfig]:
     """Every replica's is required, and comes in the order of the ids."""
     configs: dict[Path, NodeConfig] = {}
+    addresses = []
     for index, url in enumerate(invite.urls):
         path = network_directory / f"{Role.REPLICA}-{index}" / CONFIG_FILE
         replica = apply_recorded_address(operator_directory, load_config(path, ReplicaConfig))
-        configs[path] = apply_learned_url(operator_directory, replica, url)
+        configs[path] = replica = apply_learned_url(operator_directory, replica, url)
+        addresses.append(get_configured_address(replica))
     for path in sorted(network_directory.glob(f"{Role.VALIDATOR}-*/{CONFIG_FILE}")):
         configs[path] = load_config(path, ValidatorConfig)
     for path, config in configs.items():
@@ -192,6 +195,10 @@ def _load_configs(
                 f"{path} has index={config.index} and network_id={config.network_id}, expected "
                 f"{index_text} and {invite.network_id}. No key was changed."
             )
+    try:
+        check_distinct_ports(addresses)
+    except ValueError as error:
+        raise ConfigError(f"{error}. Edit its {CONFIG_FILE}. No key was changed.") from error
     return configs
 
 
