@@ -427,8 +427,9 @@ No other promise was broken, and every mutation was detected.
 After [the gate's fourth fix](bugs/F68-poison-in-lineage.md#fourth-fix-small-ascents-and-noise), one run with seed 2002 at cc318217 on 4 cores took 25 minutes, and **failed twice**:
 
 - The gate refused 7 harmful turns before the restore and 2 after it, and accepted one stale ascent at version 670. That raised the loss by 0.003, and was unpaid. F68 is still open.
-- The coverage lacked a race with a revert, so no mutation ran. The ledger has that race. The count required *every* submitter on the parent to be voided, and two earlier ones had been refused. It now requires two of them.
+- The coverage lacked a race with a revert, so no mutation ran. The ledger has that race. The count required *every* submitter on the parent to be voided, and two earlier ones had been refused. It then required two of them.
   A second check of that history counted the race, and detected every mutation. It used a later formula for pay, so 20 rewards differed, and the two mutations of pay prove nothing there.
+  A second, model-run reading tightened the count: it ignores turns that closed before the revert, and requires all others. No whole run has used that form.
 
 No other promise was broken. The gate refused 8 honest turns before the restore, where 621 were paid. Slow cores give shorter turns and fewer harmful ones, so these counts cannot be compared with those of seed 1901.
 

@@ -76,9 +76,11 @@ class Checker(LedgerChecker):
                 self.coverage["race across a leader change"] += len(leader_ids[parent_version]) > 1
                 self.coverage["race with an undo"] += parent_version in self._inverted_parents
                 # Earlier turns on the same parent may have been refused before that race.
-                closed_indexes = [turn.get("closed_index") for turn in turns]
                 child_index = self._child_indexes.get(parent_version, 0)
-                self.coverage["race with a revert"] += closed_indexes.count(child_index) > 1
+                closed_indexes = (turn.get("closed_index", math.inf) for turn in turns)
+                indexes = [index for index in closed_indexes if index >= child_index]
+                is_voided = len(indexes) > 1 and max(indexes) == child_index
+                self.coverage["race with a revert"] += is_voided
 
     def _check_reply(self, reply: Json, entry: Json) -> None:
         self._check("3: a reply is of this ledger", reply["hash"] == entry["hash"], reply)

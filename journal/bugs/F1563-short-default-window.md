@@ -12,5 +12,5 @@ their value.
 
 **Cost.** Such a network pays up to 15 minutes after a turn.
 
-**Test.** `operator/test_default_window.py`. It replaces an expected failure that required the floor of a specification without a task, for the
-synthetic example.
+**Test.** `operator/test_default_window.py`. The fix deleted the expected failure for the synthetic example, which still fails. A second, model-run reading
+restored it there, through `network init`.

@@ -56,6 +56,28 @@ def test_learning_speed(tmp_path):
     assert "| Violations, all runs | 0 |" in run_python("-m", "benchmarks.real_table", directory)
 
 
+def has_paid_reward(history_path):
+    """Readers record the status all the time, but a settled turn only by chance."""
+    records = map(json.loads, history_path.read_text().split("\n")[:-1])
+    books = filter(None, (item["body"].get("books") for item in records if is_status_read(item)))
+    unpaid_totals = {item["reward_pool"] + item["reserved_rewards"] for item in books}
+    return len(unpaid_totals - {0}) > 1  # The pool is funded once.
+
+
+def is_status_read(record):
+    return record.get("path") == "/v1/status"
+
+
+@cover_benchmarks("promise_check")
+def test_promise_check_records_a_paid_turn(tmp_path):
+    """Only the start: the phases of a whole run exceed the budget at any `--seconds`."""
+    history_path = tmp_path / "run/history-1.jsonl"
+    with start_python("-m", "benchmarks.promise_check", "run", history_path.parent) as process:
+        while not (history_path.exists() and has_paid_reward(history_path)):
+            assert process.poll() is None
+            time.sleep(1)
+
+
 @cover_benchmarks("serving")
 def test_serving(tmp_path):
     command, directory = ("-m", "benchmarks.serving"), tmp_path / "network"

@@ -72,13 +72,19 @@ def compute_loss_ratio(create_poison, seed_offset=0):
 
 @pytest.mark.parametrize("seed_offset", [0, 1000])
 def test_poison_does_not_raise_the_loss_of_the_export(seed_offset):
-    """No poison may enter it. A refused turn alone changes the gate's samples, and so the loss."""
-    chain = GrowingChain(12, seed_offset)
+    """A refusal draws gate samples and raises `refusal_count`, so the reference matches both."""
+    reference, chain = GrowingChain(12, seed_offset), GrowingChain(12, seed_offset)
     for seed in range(900 + seed_offset, 924 + seed_offset):
+        reference.run_honest_turn()
         chain.run_honest_turn()
         factor, child = negate_training(chain, ClusterDataset(seed, 768), seed)
         delta = factor * (child.parameters - chain.versions[-1].parameters)
-        assert chain.submit_delta(delta).outcome != "accepted"
+        assert chain.submit_delta(delta).outcome == "refused"
+        reference._refusal_count += 1
+        reference._checker._generator.bit_generator.state = (
+            chain._checker._generator.bit_generator.state
+        )
+    assert chain.compute_export_loss() / reference.compute_export_loss() <= 1.02
 
 
 def test_wrong_labels_raise_the_loss_of_the_export_only_slightly():

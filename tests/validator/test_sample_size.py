@@ -133,6 +133,7 @@ async def test_weak_long_turn_is_not_scored_on_an_outdated_gradient(tmp_path):
     current = await audit_long_turn(tmp_path / "current", chain, versions)
     outdated = await audit_long_turn(tmp_path / "outdated", chain, versions, is_outdated=True)
     assert outdated.score_micros == current.score_micros > 0
+    assert outdated.example_count == current.example_count == 8192
 
 
 async def test_size_is_reported_under_rules_5_and_lowers_the_score_under_rules_4(tmp_path):
