@@ -32,6 +32,7 @@ from tests.support.commands import (
     run_mirelay_json,
     run_mirelay_process,
 )
+from tests.support.known_bugs import expect_failure
 from tests.tasks.photo_files import write_photos
 
 INVITE = Invite("a" * 64, "authority", ("https://127.0.0.1:1",))
@@ -226,6 +227,22 @@ async def test_restored_account_refuses_an_outdated_record(tmp_path, command):
                     if command == "check"
                     else session.verify_contribution(None)
                 )
+
+
+@expect_failure("F1943: it looks like a second machine with other data")
+async def test_state_directory_from_an_earlier_backup_refuses_its_outdated_record(tmp_path):
+    async with run_network(tmp_path) as network:
+        state = await network.create_account()
+        await network.contribute(state)
+        outdated_record = state.used_examples_path.read_bytes()
+        await network.contribute(state)
+        state.used_examples_path.write_bytes(outdated_record)
+        with state.lock_device() as device:
+            session = Session(device, network.create_options().data_path, None, Limits())
+            (result,) = await asyncio.gather(
+                session.verify_contribution(None), return_exceptions=True
+            )
+        assert isinstance(result, StateError)
 
 
 @pytest.mark.parametrize("missing_kind", ["selection", "review", ""])

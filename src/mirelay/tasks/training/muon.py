@@ -98,9 +98,9 @@ def clip_singular_values(
     # MPS lacks both decompositions, so they run on the CPU. `eigh` raises an error for NaN.
     basis = orthonormalize_columns(_multiply(rows, right_vectors.T).cpu()).to(matrix)
     projection = _multiply(basis.T, rows).float()
-    eigenvalues, rotation = torch.linalg.eigh(
-        _multiply(projection, projection.T).cpu().nan_to_num(posinf=0, neginf=0)
-    )
+    gram = _multiply(projection, projection.T).cpu().nan_to_num(posinf=0, neginf=0)
+    # A matrix of low rank has subnormal entries here, on which `eigh` fails in float32.
+    eigenvalues, rotation = (item.float() for item in torch.linalg.eigh(gram.double()))
     values = eigenvalues.clamp(min=_MIN_EIGENVALUE_RATIO * eigenvalues[-1] + _MIN_NORM).sqrt()
     limit = values[0].maximum(min_share * values[-1] * (values / values[-1]).norm(4))
     excess = basis @ (rotation * (1 - limit / values).clamp(min=0) @ rotation.T).to(matrix)
