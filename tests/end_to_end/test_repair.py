@@ -48,7 +48,7 @@ async def check_flipped_bits_are_scrubbed(network, blobs):
         check_blob_files(network, replica_id, blobs)
 
 
-async def check_full_disk_recovers(network, holder):
+async def check_full_disk_recovers(network, holder, *, should_restart):
     """A file size limit fails writes as a full disk does, and needs no privileges."""
     cluster = network.cluster
     replica_id = await cluster.wait_until_serving()
@@ -56,15 +56,20 @@ async def check_full_disk_recovers(network, holder):
     limits = resource.getrlimit(resource.RLIMIT_FSIZE)
     resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (4096, limits[1]))
     await network.pay_turn(holder)
-    resource.prlimit(process.pid, resource.RLIMIT_FSIZE, limits)
+    if should_restart:  # Only a start checks the log that the failed writes left.
+        cluster.kill_node(Role.REPLICA, replica_id)
+        cluster.start_node(Role.REPLICA, replica_id)
+    else:
+        resource.prlimit(process.pid, resource.RLIMIT_FSIZE, limits)
     await wait_for_health(
         network,
         lambda health: (
             health.is_healthy and not any(item.lag.entry_count for item in health.replicas)
         ),
     )
-    assert process.poll() is None
-    assert "cannot write log" in cluster.get_log_path(Role.REPLICA, replica_id).read_text()
+    if not should_restart:
+        assert process.poll() is None
+        assert "cannot write log" in cluster.get_log_path(Role.REPLICA, replica_id).read_text()
     assert not list(network.get_data_directory(replica_id).root.glob("*.damaged-*"))
 
 
@@ -74,7 +79,8 @@ async def test_five_replicas_lose_nothing_to_bit_flips_a_full_disk_and_erasures(
     turns = [await network.pay_turn(holder) for _ in range(3)]
     await check_flipped_bits_are_scrubbed(network, [turn.submission.segments[0] for turn in turns])
     if sys.platform == "linux":  # macOS has no prlimit.
-        await check_full_disk_recovers(network, holder)
+        for should_restart in (False, True):
+            await check_full_disk_recovers(network, holder, should_restart=should_restart)
 
     entries = await network.audit_ledger()
     for replica_id in range(5):
