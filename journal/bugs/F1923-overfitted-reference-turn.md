@@ -9,10 +9,13 @@ overturned that turn, and its honest author forfeited.
 **Cause.** The reference turn ran all of `step_count` on the secret examples, and repeated them up to 150 times. Its harm on the held-out ones was 5.1
 nats, and a stalled gate accepts twice that. On the larger dataset it did not overfit, so the challenge had a far lower limit than the gate.
 
-**Fix.** It reads each example once. The recipe's `epoch_limit` was rejected: it is 20 for some presets, and the reference only has to show the noise
-of the learning rate.
+**What failed.** The first fix ended the reference after one epoch. An independent, model-run test of it gave the recipe a warm-up of 200 steps. The reference then never reached the rate whose noise it is to show,
+and F1961 returned: 24 of 24 stock turns were refused. The recipe's `epoch_limit` would have had the same fault, and is 20 for some presets.
 
-**Cost.** With few secret examples, the reference is shorter than an honest turn. In one run of the reproduction of F1961, 3 of the first 12 stock turns
-were accepted, against 5 of 19 before.
+**Fix.** The reference has all of its steps again. Its harm counts only as far as its own training examples have it too: the noise of a learning rate raises both losses, and memorizing only one.
 
-**Test.** `validation/test_reference_turns.py`.
+**Result.** One run each: the data-free delta was refused 8 times of 8, and the other population's turns 12 of 12. Both reproductions of F1961 pass, the one with the warm-up at its twelfth turn.
+
+**Cost.** 512 more forward passes for each reference turn.
+
+**Tests.** `validation/test_reference_turns.py`.

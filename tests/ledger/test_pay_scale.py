@@ -91,3 +91,8 @@ def test_required_examples_restore_even_pay(mean_slope, is_suspended):
         sum(bool(create_outlook(item.required_example_count)) for item in outlooks)
         <= len(outlooks) / 10
     )
+
+
+@expect_failure("F1945: the maximum pads a short history")
+def test_high_first_score_leaves_no_typical_turn_unpaid():
+    assert compute_reward([40, 14, 12], 11) > 0

@@ -2,12 +2,15 @@
 
 import dataclasses
 import functools
+from types import SimpleNamespace
+from unittest import mock
 
 import numpy as np
 import pytest
 import torch
 
 from mirelay.simulation.strategies.training import train_weights
+from mirelay.validation import secret_checks
 from mirelay.validation.public_checks import measure_delta
 from mirelay.validation.secret_checks import SecretChecker
 from tests.support.known_bugs import expect_failure
@@ -61,7 +64,7 @@ def test_honest_turns_are_accepted(chain):
 
 
 def test_large_losses_do_not_hide_every_ascent(chain):
-    """The gate accepts 55 of them, and 90 without the compressed losses."""
+    """The gate accepts 63 of them, and 90 without the compressed losses."""
     assert count_accepted_deltas(chain, (train_ascent(chain, seed, 0) for seed in range(100))) <= 78
 
 
@@ -70,3 +73,19 @@ def test_large_losses_do_not_hide_every_ascent(chain):
 def test_no_ascent_is_accepted(chain, lag):
     deltas = (train_ascent(chain, seed, lag) for seed in range(40))
     assert count_accepted_deltas(chain, deltas) == 0
+
+
+def test_turn_that_repairs_an_overconfident_model_is_accepted():
+    """F1944: it raises most losses a little, and lowers the mean."""
+    generator = np.random.default_rng(0)
+    is_wrong = generator.random(512) < 0.1
+    parent_losses = np.where(is_wrong, 6, 0.01)
+    harms = np.where(is_wrong, -1, 0.02) * generator.uniform(0.5, 1.5, 512)
+    comparison = SimpleNamespace(
+        parent=None,
+        get_parent_losses=lambda count: parent_losses[:count],
+        iterate_harms=lambda weights: (harms[:count] / 2 for count in (64, 128, 256, 512)),
+    )
+    with mock.patch.object(secret_checks, "interpolate_weights"):
+        limits = SimpleNamespace(error_factor=1.5)
+        assert secret_checks._check_benefit(limits, comparison, None, harms[:64], 1, -1) is None

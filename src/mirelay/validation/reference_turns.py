@@ -29,7 +29,10 @@ _logger = logging.getLogger(__name__)
 class ReferenceTurn(NamedTuple):
     delta: FloatArray
     harm: float
-    """The rise of the mean loss of examples that the turn did not train on."""
+    """The rise of the mean loss of held-out examples, up to that of the turn's own.
+
+    The harm of memorizing a few secret examples would excuse any submission.
+    """
 
 
 def iterate_reference_versions(
@@ -74,10 +77,7 @@ def train_reference_turn(
     parent_version: int,
     on_step: Callable[[], None] = lambda: None,
 ) -> ReferenceTurn | None:
-    """Train up to `step_count` steps with fixed seeds. Return None if that fails on `parent`.
-
-    It reads each example once, because the harm of memorizing them would excuse any submission.
-    """
+    """Train `step_count` steps with fixed seeds. Return None if that fails on `parent`."""
     order = np.random.default_rng(0).permutation(len(secret_data))
     held_out, indices = np.split(order, [_HELD_OUT_COUNT])
     indices = indices[: limits.step_count * recipe.batch_size]
@@ -85,18 +85,22 @@ def train_reference_turn(
         with start_recipe_session(
             runner, recipe, parent, secret_data, indices, seed=0, metric=metric
         ) as session:
-            for _ in range(math.ceil(len(indices) / recipe.batch_size)):
+            while session.step_count < limits.step_count:
                 on_step()
                 run_recipe_step(session, recipe, parent_version)
             child = session.get_live_weights().copy()
-        harms = SecretSample(runner, secret_data, parent, held_out, 0).measure_harms(child)
+        harm, own_harm = (
+            float(SecretSample(runner, secret_data, parent, part, 0).measure_harms(child).mean())
+            for part in (held_out, indices[:_HELD_OUT_COUNT])
+        )
     except CancelledError:
         raise
     except Exception:  # A custom task can raise any type.
         _logger.exception("The reference turn on version %d failed.", parent_version)
         return None
     delta = child.parameters - parent.parameters
-    return ReferenceTurn(delta, float(harms.mean())) if np.isfinite(delta).all() else None
+    harm = min(harm, max(own_harm, 0))
+    return ReferenceTurn(delta, harm) if np.isfinite(delta).all() else None
 
 
 def _iterate_collections(

@@ -336,7 +336,8 @@ def _check_benefit(
 
     def measure_z_score(values: Losses) -> float:
         z_score = compute_z_score(values)
-        if limits.error_factor == 1:  # At a steered rate, this refuses turns on noisy labels.
+        # A turn that lowers the confidence of an overconfident model raises most small losses.
+        if limits.error_factor == 1 or z_score < _ACCEPTED_Z_SCORE:
             return z_score
         compressed = _compress_harms(comparison.get_parent_losses(len(values)), values)
         return max(z_score, compute_z_score(compressed))
@@ -351,9 +352,9 @@ def _check_benefit(
         return None
     midpoint = interpolate_weights(comparison.parent, child, max(size, 0.25) / 2)
     for values in comparison.iterate_harms(midpoint):
-        if is_accepted(z_score := measure_z_score(values), len(values)):
+        if is_accepted(measure_z_score(values), len(values)):
             return None
-        if z_score > limit + _EARLY_REFUSAL_MARGIN * limits.error_factor:
+        if compute_z_score(values) > limit + _EARLY_REFUSAL_MARGIN * limits.error_factor:
             break
     return Finding(ReasonCode.NO_BENEFIT, is_near_limit=True)
 
