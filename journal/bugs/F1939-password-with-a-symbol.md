@@ -8,7 +8,7 @@
 
 **Fix.** It may start with `!`, `@` or `#`, and have a dot before a digit. In an XML element, any value of 6 characters counts that is no placeholder.
 
-**Limit.** In those layouts, a dot before a letter still marks code.
+**Limit.** [F2051](F2051-password-after-a-ticket-word.md) allows the other symbols.
 
 **Cost.** The ordinary text that this skips was not measured.
 

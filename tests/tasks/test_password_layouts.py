@@ -27,8 +27,18 @@ def test_password_is_found_with_any_whitespace(template, separator):
         "Zebra.4000x",
         "#Zebra41",
         "!Zebra43",
+        *("$Zebra4000", "Zebra/4001", "Zebra4002=", "Zébra4003", "Zebra.Lake7", "%Ze|b:4"),
     ):
         assert has_secret(template.replace(" ", separator).format(value)), value
+
+
+@pytest.mark.parametrize("separator", ["\n", "\r\n", " ", "\t"])
+@pytest.mark.parametrize("account", ["user: john.day", "ssid: Blue Mountain", "login: travel"])
+def test_password_is_found_after_a_name_that_ends_like_a_ticket(account, separator):
+    """F2051"""
+    for value in ("Zebra4000!", "ZEBRA4000", "839201"):
+        assert has_secret(f"{account}{separator}pass: {value}"), value
+    assert has_secret(f"Travel{separator}pass: Zebra4000")
 
 
 @pytest.mark.parametrize(

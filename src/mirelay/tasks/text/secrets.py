@@ -98,18 +98,23 @@ _PROSE_CREDENTIAL = re.compile(
     r"(?=(?:[a-z]{0,64}\d){2})(?=\d*[a-z])[a-z\d]{20}",
     re.MULTILINE,
 )
-# A letter and a digit among at least 6 characters, or six digits. It is no call, path or attribute.
+# ASCII, Latin, Greek or Cyrillic, without the delimiters of strings and tags.
+_VALUE_CHARACTER = r"[!#-&(-;=?-_a-~\u00a1-\u00aa\u00c0-\u052f€]"
+# A letter and a digit among at least 6 characters, or six digits. It is no call or attribute.
 _SYMBOL_VALUE = (
-    rf"(?:(?=[!-~]{{0,64}}[a-z])(?=[^\s<>/=]{{0,64}}\d){_NO_IDENTIFIER}"
-    r"(?!\w*[(\[][^)\] ]*[)\]](?!\w))[a-z\d!@#]"
-    r"(?:[a-z\d!@#$%&*_+?^~()\[\]-]|\.(?=\d)){5,128}+(?![{=/]|\.\w)|\d{6})"
+    r"(?:(?=[!-~\u00a1-\u052f€]{0,64}[a-z\u00df-\u052f])"
+    rf"(?=[^\s<>]{{0,64}}\d){_NO_IDENTIFIER}"
+    r"(?!\w*[(\[][^)\] ]*[)\]](?!\w)|\$[{(]|\{\{|[a-z_]+\.[a-z_]+[.(\[])"
+    rf"{_VALUE_CHARACTER}{{6,128}}|\d{{6}})"
 )
-# After these words, "pass" is a ticket or a run. Each lookbehind needs a fixed width.
-_PASS_KINDS = (
-    "boarding|bus|rail|train|travel|transit|ski|lift|day|season|weekend|parking|mountain|press"
-    "|first|second|third|1st|2nd|3rd|final|last|next|each|per|forward|backward|render|tests"
+# A ticket or a run. Elsewhere in a line, its first word can be the end of a user name or an SSID.
+_OTHER_PASS = re.compile(
+    r"^[ *>-]{0,8}(?i:(?:(?:the|an?|my|your) )?"
+    r"(?:boarding|bus|rail|train|travel|transit|ski|lift|day|season|weekend|parking|mountain|press"
+    r"|first|second|third|1st|2nd|3rd|final|last|next|each|per|forward|backward|render|tests) pass)"
+    r"(?= ?[:=] ?[A-Z\d]+[.,]?(?!\S))",
+    re.MULTILINE,
 )
-_NO_OTHER_PASS = "".join(rf"(?<!\b{word} )" for word in _PASS_KINDS.split("|"))
 _ANY_LABEL = re.compile(f"{_PASSWORD_LABEL}|pass")
 _QUOTED_LINE_BREAK = re.compile(r"\n[> \t]*")
 _CONTEXT_LENGTH = 256
@@ -119,7 +124,7 @@ _WRAPPED_CREDENTIAL = re.compile(
     r"(?: (?:for|to|of|on|at|i use|we use)(?: [^\s:]{1,30}){0,4}?)?"
     r"(?:\** ?[:=]\** ?| (?:(?:is|was|ist|lautet|est|es|é|will be|has been)"
     r"(?: (?:now|still|just|(?:set|reset|changed) to))?|as|to):? )"
-    rf"|\b{_NO_OTHER_PASS}pass ?[:=] ?"
+    r"|\bpass ?[:=] ?"
     r"""|<[\w:-]{0,24}(?:password|passwd|passphrase|pwd)>(?: ?<!\[cdata\[)? ?"""
     r"""|"[\w.-]{0,24}password"(?: value="|>))"""
     rf"{_OPENING}{_SYMBOL_VALUE}"
@@ -168,7 +173,7 @@ def _has_prose_secret(text: str) -> bool:
         normalized = _normalize_text(chunk)
         if _PROSE_CREDENTIAL.search(normalized) or _LABELLED_CREDENTIAL.search(normalized):
             return True
-        if _has_wrapped_credential(normalized):
+        if _has_wrapped_credential(_normalize_text(_OTHER_PASS.sub("", chunk))):
             return True
         if any(map(_has_token, {item.sub(r" \g<0> ", chunk) for item in _TOKEN_PATTERNS} - {text})):
             return True
