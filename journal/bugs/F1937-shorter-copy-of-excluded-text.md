@@ -16,3 +16,4 @@ So an excerpt of 96 letters is found.
 **Cost.** The state directory grows by up to a fifth of the excluded text, and 250 kB for one file.
 
 **Tests.** `test_exclusion_covers_an_earlier_and_shorter_copy` and `test_exclusion_covers_short_excerpts` in `tests/contributor/test_edited_copies.py`.
+`test_exclusion_covers_a_short_quotation` in `tests/contributor/test_excluded_text_records.py` is an expected failure.

@@ -126,6 +126,7 @@ def _is_photo(path: Path) -> bool:
 
 
 def _iterate_sequences(reader: ExampleReader, data_path: Path) -> Iterator[Item]:
+    reader.collects_passage_ids = True
     reader.read_path(data_path)
     skip_duplicates(reader)
     hashes = defaultdict[tuple[bytes, int], list[bytes]](list)

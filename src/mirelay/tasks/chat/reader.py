@@ -64,25 +64,23 @@ class ChatReader(ExampleReader):
         # By the id of an excluded opening: the hashes of its different continuations.
         self._branches = defaultdict[bytes, set[bytes]](set)
         self._saved_prompt_ids: set[bytes] = set()
+        self._copied_locations: set[object] = set()
 
     def _read_files(self, paths: list[Path]) -> None:
-        skipped_count, copied_paths = len(self.skipped_items), _find_excluded_texts(paths)
-        self._read_each_file(paths, copied_paths)
+        skipped_count, self._copied_locations = len(self.skipped_items), _find_excluded_texts(paths)
+        self._read_each_file(paths)
         ids = {key for key, items in self._branches.items() if len(items) > _MAX_BRANCH_COUNT}
         if ids != self._saved_prompt_ids:  # Their conversations were refused as branches.
             self._saved_prompt_ids, self._byte_count = ids, 0
             del self.skipped_items[skipped_count:]
             for collection in (self.examples, self.locations, self.first_conversations):
                 collection.clear()
-            self._read_each_file(paths, copied_paths)
+            self._read_each_file(paths)
 
-    def _read_each_file(self, paths: list[Path], copied_paths: set[object]) -> None:
+    def _read_each_file(self, paths: list[Path]) -> None:
         for path in paths:
             with self._skip_if_unusable(path):
                 if not has_json_records(path, text := read_text(path)):
-                    self.content_ids[self._get_location()] |= list_passage_ids(text.encode())
-                    if path in copied_paths:
-                        raise UnusableError(SkipReason.REVIEWED)
                     self._add_text(parse_content(text))
                     continue
                 for line_number, record in iterate_json_records(text):
@@ -175,7 +173,11 @@ class ChatReader(ExampleReader):
     def _add_text(self, text: str) -> None:
         if not text:
             raise UnusableError(SkipReason.EMPTY)
+        if self.collects_passage_ids:
+            self.content_ids[self._get_location()] |= list_passage_ids(text.encode())
         self._check_exclusion(text.splitlines())
+        if self._location in self._copied_locations:
+            raise UnusableError(SkipReason.REVIEWED)
         self._check_text(text)
         usable_text = remove_personal_data(text)
         if usable_text != text and (review := get_active_review()).excluded_ids:
@@ -198,11 +200,17 @@ class ChatReader(ExampleReader):
 
 
 def _find_excluded_texts(paths: list[Path]) -> set[object]:
+    """Return the path and line number of each copy. The line number of a whole file is 0."""
     search = ExcludedTextSearch()
     for path in paths if get_active_review().excluded_ids else ():
         with suppress(UnusableError, UnicodeError, OSError):  # The reader lists these.
             if not has_json_records(path, text := read_text(path)):
-                search.add_file(path, text.encode())
+                search.add_file((path, 0), parse_content(text).encode())
+                continue
+            for line_number, value in iterate_json_records(text):
+                with suppress(UnusableError, UnicodeError):
+                    if "text" in (record := normalize_record(value)):
+                        search.add_file((path, line_number), parse_content(record["text"]).encode())
     return search.find_copies()
 
 

@@ -1,0 +1,81 @@
+"""An exclusion of plain text covers its copies in both files and records (F2050)."""
+
+import textwrap
+
+import pytest
+
+from mirelay.cli.data_selection import confirm_selection
+from mirelay.contributor.review.session import Decision
+from mirelay.contributor.state import StateDirectory
+from tests.contributor.test_edited_copies import chat, list_usable_texts  # noqa: F401
+from tests.contributor.test_review import list_keys, start_session
+from tests.contributor.test_used_text import create_text
+from tests.support.known_bugs import expect_failure
+from tests.tasks.sequence_models import create_conversation, write_records
+
+
+def write_note(path, text):
+    """Return the name of its item."""
+    path.parent.mkdir(exist_ok=True)
+    if path.suffix == ".txt":
+        path.write_text(text)
+        return path.name
+    write_records(path, {"text": text})
+    return f"{path.name}:1"
+
+
+@pytest.mark.parametrize("uses_pattern", [False, True])
+@pytest.mark.parametrize("word_count", [3, 20, 400])
+@pytest.mark.parametrize("names", ["a.jsonl b.jsonl", "a.jsonl b.txt", "a.txt b.jsonl"])
+async def test_exclusion_covers_a_wrapped_copy(chat, tmp_path, names, word_count, uses_pattern):  # noqa: F811
+    root, note = tmp_path / "data", create_text(0, 1, word_count)
+    original, copy = (root / name for name in names.split())
+    name = write_note(original, note)
+    write_note(copy, textwrap.fill(note, 16))
+    write_records(root / "c.jsonl", {"text": "\ud800"}, [], {"text": create_text(1, 1)})
+    if uses_pattern:
+        (state := StateDirectory(tmp_path / "state")).path.mkdir()
+        confirm_selection(state, chat, root, exclude=[original.name])
+    session = await start_session(tmp_path, chat)
+    if not uses_pattern:
+        session.apply_decision(Decision(excluded_keys={list_keys(session)[name]}))
+    original.unlink()
+    await session.load_items()
+    assert list(list_keys(session)) == ["c.jsonl:3"]
+
+
+async def list_items_after_exclusion(specification, tmp_path, records):
+    """Exclude the first of `records`."""
+    write_records(tmp_path / "a.jsonl", *records)
+    session = await start_session(tmp_path, specification, "a.jsonl")
+    session.apply_decision(Decision(excluded_keys={list_keys(session)["a.jsonl:1"]}))
+    await session.load_items()
+    return list_keys(session)
+
+
+async def test_exclusion_spares_records_with_the_same_template(chat, tmp_path):  # noqa: F811
+    template = create_text(0, 1, 20)
+    records = [{"text": f"{create_text(seed, 1, seed)}\n{template}"} for seed in range(20, 40)]
+    assert len(await list_items_after_exclusion(chat, tmp_path, records)) == 19
+
+
+@expect_failure("F2053: replies to one prompt count as regenerated in any number")
+async def test_exclusion_spares_many_replies_to_one_prompt(chat, tmp_path):  # noqa: F811
+    prompt = "Write a booking number, any one."
+    records = [create_conversation(prompt, str(index)) for index in range(91)]
+    assert len(await list_items_after_exclusion(chat, tmp_path, records)) == 90
+
+
+@expect_failure("F2052: shared text is boilerplate only up to 4,096 letters and half of a file")
+@pytest.mark.parametrize(("body_count", "footer_count"), [(200, 30), (2, 3)])
+def test_exclusion_spares_files_with_a_long_footer(tmp_path, body_count, footer_count):
+    footer = create_text(0, footer_count)
+    texts = {f"book{seed}": create_text(seed, body_count) + footer for seed in range(1, 14)}
+    excluded_text = texts.pop("book1")
+    assert len(list_usable_texts(tmp_path, excluded_text, **texts)) == 12
+
+
+@expect_failure("F1937: a file needs 32 sampled windows, or one in half of its blocks")
+def test_exclusion_covers_a_short_quotation(tmp_path):
+    text = create_text(0)
+    assert list_usable_texts(tmp_path, text, letter=create_text(1) + text[:1000]) == []
