@@ -16,6 +16,7 @@ from mirelay.validation.public_checks import interpolate_weights
 from mirelay.validation.secret_gradient import compute_secret_gradient
 from mirelay.validator.gradients import GradientCache
 from mirelay.validator.sample_size import fetch_min_example_count
+from tests.support.known_bugs import expect_failure
 from tests.validation.offline_chain import ClusterDataset, get_chain
 from tests.validator.random_chain import RandomChain
 
@@ -146,3 +147,9 @@ async def test_size_is_reported_under_rules_5_and_lowers_the_score_under_rules_4
     ]
     assert old.size_percent is UNSET and new.size_percent < 50
     assert old.score_micros < new.score_micros
+
+
+@expect_failure("F1946: under rules 4, an exact count looks like one that 0.4.0 overstated")
+async def test_larger_sample_stays_under_rules_4():
+    chain = AuditedChain([1024, 1024, 1024, 20_480], rules_version=4)
+    assert await fetch_min_example_count(chain, 4) == 20_480
