@@ -1,12 +1,16 @@
 """An example with a non-finite loss or gradient is skipped and named."""
 
+import itertools
 import re
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 import torch
 from torch import nn
 
+from mirelay.tasks.compute import backend_selection
+from mirelay.tasks.compute.backend import Backend
 from mirelay.tasks.task import TrainingRecipe
 from mirelay.tasks.training.recipe import create_recipe
 from mirelay.tasks.training.recipe_training import train_recipe_turn
@@ -19,6 +23,9 @@ class TableDataset:
     def __init__(self):
         self.inputs = torch.randn(len(INDICES), 4, generator=torch.Generator().manual_seed(0))
         self.divisors = torch.ones(len(INDICES))
+
+    def __len__(self):
+        return len(self.inputs)
 
     def load_batch(self, indices):
         return {"inputs": self.inputs[indices], "divisors": self.divisors[indices]}
@@ -111,3 +118,22 @@ def test_non_finite_gradient_leaves_the_accumulated_batches_intact(singular_data
     ]
     actual, expected = (child.parameters - parent.parameters for child in children)
     assert np.linalg.norm(actual - expected) < 0.1 * np.linalg.norm(expected)
+
+
+@pytest.mark.parametrize("indices", [[0], [0, 9, 63]])
+@pytest.mark.parametrize("divisor", [0, torch.nan], ids=["gradient", "loss"])
+@pytest.mark.parametrize("normalization_type", [nn.Identity, nn.BatchNorm1d])
+def test_fastest_backend_is_selected_despite_non_finite_examples(
+    singular_dataset, indices, divisor, normalization_type, monkeypatch, caplog
+):
+    """F2060"""
+    singular_dataset.divisors[indices] = divisor
+    runner = ModelRunner(RegressionTask(normalization_type))
+    times = itertools.accumulate(
+        1 if runner.training_backend == Backend() else 4 for _ in itertools.count()
+    )
+    monkeypatch.setattr(backend_selection, "time", SimpleNamespace(perf_counter=times.__next__))
+    weights = runner.create_initial_weights(0)
+    backend_selection.select_training_backend(runner, weights, singular_dataset)
+    assert runner.training_backend == Backend()
+    assert re.findall(r"Skipped example (\d+)", caplog.text) == list(map(str, indices))

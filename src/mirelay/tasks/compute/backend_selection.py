@@ -53,7 +53,8 @@ _Practice = Callable[[Backend], tuple[float, Sequence[Tensor]]]  # Returns secon
 def select_training_backend(runner: ModelRunner, weights: Weights, dataset: Dataset) -> None:
     """Set `runner.training_backend`. `weights` must not be at a minimum of the loss."""
     candidates = _list_candidates(is_bfloat16_allowed=True)
-    practice = functools.partial(_practice_training, runner, weights, dataset)
+    indices = _list_practice_indices(dataset, _count_practice_examples(runner))
+    practice = functools.partial(_practice_training, runner, weights, dataset, indices)
     runner.training_backend = _select_backend(
         candidates, _exclude_cache_misses(runner, practice), _MAX_TRAINING_ERRORS
     )
@@ -207,16 +208,16 @@ def _has_fast_bfloat16() -> bool:
 
 
 def _practice_training(
-    runner: ModelRunner, weights: Weights, dataset: Dataset, backend: Backend
+    runner: ModelRunner, weights: Weights, dataset: Dataset, indices: Indices, backend: Backend
 ) -> tuple[float, Sequence[Tensor]]:
-    indices = _list_practice_indices(dataset, _count_practice_examples(runner))
+    """Replace in `indices` each example that the reference skips, because its search is slow."""
     compute_training_losses = runner.create_training_loss(dataset, indices)
     losses: list[Tensor] = []
     gradients: dict[int, Tensor] = {}
 
     def record_losses(model: nn.Module, batch: Batch, generator: Generator) -> Tensor:
         losses.append(compute_training_losses(model, batch, generator))
-        return losses[0]
+        return losses[-1]
 
     release_freed_memory()  # Another backend's tensors do not fit the heap's free blocks.
     runner.training_backend = backend
@@ -233,8 +234,12 @@ def _practice_training(
         with _DropoutSuppression():
             session.run_step()
         duration_s = time.perf_counter() - start_time
+    is_finite = ~np.isin(indices, list(session.skipped_indices))
+    if backend == REFERENCE_BACKEND and is_finite.any() and not is_finite.all():
+        indices[:] = np.resize(indices[is_finite], len(indices))
+        return _practice_training(runner, weights, dataset, indices, backend)
     gradient = torch.cat([gradients[index] for index in sorted(gradients)])
-    return duration_s, [losses[0].detach().cpu().double(), gradient]
+    return duration_s, [losses[-1].detach().cpu().double(), gradient]
 
 
 def _practice_evaluation(

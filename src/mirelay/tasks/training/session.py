@@ -86,7 +86,7 @@ class TrainingSession:
         self._batch_share = 1.0  # Of the step's examples.
         self._is_partial = False
         self._remainder: tuple[int, float] | None = None  # Of a split step: its size and share.
-        self._skipped_indices: set[int] = set()
+        self.skipped_indices: set[int] = set()
         self._requires_finite_losses, self._is_dry_run = True, False
         self._dataset, self._indices, self._batch_size = dataset, indices, batch_size
         self._backend, self._compute_losses = backend, compute_losses
@@ -215,13 +215,13 @@ class TrainingSession:
         for _ in range(_MAX_BATCH_ATTEMPT_COUNT):
             is_finite = self._train_batch(indices)
             if is_finite.all():
-                for index in sorted(set(skipped_indices) - self._skipped_indices):
+                for index in sorted(set(skipped_indices) - self.skipped_indices):
                     _logger.warning(
                         "Skipped example %d of the dataset (counted from 0), because its loss or "
                         "its gradient is NaN or infinite.",
                         index,
                     )
-                self._skipped_indices.update(skipped_indices)
+                self.skipped_indices.update(skipped_indices)
                 return True
             # A gradient names no example. Batch statistics spread a NaN, and need two examples.
             if not is_finite.any():
