@@ -38,6 +38,7 @@ from mirelay.tasks.data.selection import (
     RelatedSelection,
     create_label,
     matches_any_pattern,
+    update_class_names,
 )
 from mirelay.tasks.photos.decoding import (
     MAX_FILE_BYTES,
@@ -162,7 +163,8 @@ def _store_contents(
     if data_path.is_dir() and any(item.selection.review.labels for item in records.values()):
         old_labels = own.selection.review.labels
         if labels := _locate_labels(root, list_files(), old_labels, records.values()):
-            update_record(directory, own_key, functools.partial(_add_labels, old_labels, labels))
+            add_labels = functools.partial(_add_labels, directory, old_labels, labels)
+            update_record(directory, own_key, add_labels)
     origin = own.origin
     is_origin_current = (
         origin is not None
@@ -241,11 +243,18 @@ def _locate_labels(
 
 
 def _add_labels(
-    old_labels: Mapping[bytes, Label], new_labels: Mapping[bytes, Label], record: DecisionRecord
+    directory: StateDirectory,
+    old_labels: Mapping[bytes, Label],
+    new_labels: Mapping[bytes, Label],
+    record: DecisionRecord,
 ) -> DecisionRecord:
     review = record.selection.review
     if review.labels != old_labels:  # The user has labelled meanwhile. The next call repeats this.
         return record
+    # The review of another path can have changed a label since `new_labels` were located.
+    records = (*load_records(directory).values(), record)
+    stored = (label for item in records for label in item.selection.review.labels.values())
+    new_labels = update_class_names(new_labels, stored)
     review = replace(review, labels={**old_labels, **new_labels})
     return record._replace(selection=replace(record.selection, review=review))
 

@@ -27,7 +27,14 @@ from mirelay.contributor.selections import (
 from mirelay.contributor.state import StateDirectory, StateError
 from mirelay.protocol.network import TaskSpecification
 from mirelay.protocol.types import Message
-from mirelay.tasks.data.selection import Exclusion, Label, Review, create_label, iterate_ancestors
+from mirelay.tasks.data.selection import (
+    Exclusion,
+    Label,
+    Review,
+    create_label,
+    iterate_ancestors,
+    update_class_names,
+)
 from mirelay.tasks.photos.scanning import PhotoFile, format_stamp
 from mirelay.tasks.task import TaskError
 
@@ -183,6 +190,8 @@ class ReviewSession:
             self._restore_items(decision.restored_keys)
         add_decisions = functools.partial(_add_decisions, exclusions, labels)
         update_review(self._directory, get_record_key(self._data_path), add_decisions)
+        if labels:
+            self._replace_labels(labels)
         self._exclusions = self._load_exclusions()
         self.items, self._status = items, "Saved. Checking the files…"
         self._is_outdated.set()
@@ -195,6 +204,15 @@ class ReviewSession:
         if not (files or item.ids):
             raise DecisionError(f"{_decode_path(item.path)} no longer exists under that name.")
         return exclusion.add_contents(read_contents(self._task, self._root, files))
+
+    def _replace_labels(self, labels: dict[bytes, Label]) -> None:
+        """Any record can have a label of the same photo, under any path."""
+
+        def update_labels(review: Review) -> Review:
+            return replace(review, labels=update_class_names(review.labels, labels.values()))
+
+        for record_key in load_records(self._directory):
+            update_review(self._directory, record_key, update_labels)
 
     def _restore_items(self, keys: frozenset[str]) -> None:
         kept_paths = {item.path for item in self._exclusions if _get_key(item) not in keys}
@@ -273,14 +291,7 @@ def _is_record(item: Item | Exclusion) -> bool:
 def _add_decisions(
     exclusions: Iterable[Exclusion], labels: dict[bytes, Label], review: Review
 ) -> Review:
-    """A label also replaces those of the same photo under other paths."""
-    names = {label.photo_id: label.class_name for label in labels.values()}
-    updated = {
-        path: replace(label, class_name=names[label.photo_id])
-        for path, label in review.labels.items()
-        if label.photo_id in names
-    }
-    return Review((*review.exclusions, *exclusions), review.labels | updated | labels)
+    return Review((*review.exclusions, *exclusions), review.labels | labels)
 
 
 def _list_albums(item: Item) -> set[bytes]:

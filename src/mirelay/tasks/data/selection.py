@@ -3,7 +3,7 @@
 import fnmatch
 import functools
 import os
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from contextvars import ContextVar
 from pathlib import Path
@@ -47,6 +47,17 @@ class Label(msgspec.Struct, frozen=True, array_like=True):
 def create_label(class_name: str, file_stamp: str, photo_id: bytes = b"") -> Label:
     """Omit the change time, which a backup or a new permission changes too."""
     return Label(class_name, file_stamp.rpartition(" ")[0], photo_id)
+
+
+def update_class_names(
+    labels: Mapping[bytes, Label], newer_labels: Iterable[Label]
+) -> dict[bytes, Label]:
+    """Give each of `labels` the class of the last of `newer_labels` that has its `photo_id`."""
+    names = {label.photo_id: label.class_name for label in newer_labels if label.photo_id}
+    return {
+        path: msgspec.structs.replace(label, class_name=names.get(label.photo_id, label.class_name))
+        for path, label in labels.items()
+    }
 
 
 class Review(msgspec.Struct, frozen=True, dict=True):
