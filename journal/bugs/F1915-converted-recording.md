@@ -8,6 +8,7 @@
 
 **Fix.** A recording's signature has 8 spectra of 128 bins from 94 to 2,094 Hz. Their times follow the mean and the deviation of the energy's time, so a codec's delay and padding do not move them.
 Two recordings are one if those deviations agree within 10%, and one minus the cosine of their spectra is at most 0.01. The limit is 0.04 for an exclusion, and for the same name in another format.
+[F2062](F2062-long-recordings-of-one-speaker.md) adds a condition for long recordings.
 Of the files with one path and transcript but different suffixes, a lossless one is used. If 0.4.0 used the MP3, the contributor loads that release's format once to find it.
 
 The design and both limits were chosen on three speakers of the Free Spoken Digit Dataset, in which each says every digit 50 times. These figures are of the other three,

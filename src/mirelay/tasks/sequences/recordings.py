@@ -21,6 +21,9 @@ _MIN_SAMPLE_COUNT = 2 * _FRAME_LENGTH  # A shorter recording matches only by its
 # One minus the cosine of two spectra. The loose limit also matches some other takes of one word, so
 # it applies only to an exclusion, and to the same name in another format.
 _STRICT_DISTANCE, LOOSE_DISTANCE = 0.01, 0.04
+# The spectra of a long recording approach its speaker's mean spectrum, so the deviations from that
+# mean must agree too. A steady sound's are smaller than a codec's noise, and are ignored.
+_MIN_DEVIATION_COSINE, _MIN_DEVIATION_NORM = 0.5, 0.05
 _MAX_LOG_SPREAD_DIFFERENCE = 0.1
 # Different tones can have the same spectra. Speech has more power outside its strongest bins.
 _PEAK_BIN_COUNT, _MIN_RESIDUAL_SHARE = 7, 0.02
@@ -70,6 +73,7 @@ class RecordingComparison:
         self._order = np.argsort(self._signatures["log_spread"])
         self._sorted = self._signatures[self._order]
         self._directions = _normalize_spectra(self._sorted)
+        self._deviations = _compute_deviations(self._directions)
 
     def read_signatures(self) -> NDArray[np.void]:
         return self._signatures[np.argsort(self._indices)].view(f"V{_SIGNATURE_TYPE.itemsize}")
@@ -98,10 +102,15 @@ class RecordingComparison:
             own = self._sorted[window]
             is_conversion = own["stem_hash"] == chunk["stem_hash"]
             is_conversion &= own["suffix_hash"] != chunk["suffix_hash"]
-            distances = 1 - _normalize_spectra(chunk[:, 0]) @ self._directions[window].T
+            directions = _normalize_spectra(chunk[:, 0])
+            distances = 1 - directions @ self._directions[window].T
             is_match = distances <= np.where(is_conversion, LOOSE_DISTANCE, max_distance)
             is_match &= abs(own["log_spread"] - chunk["log_spread"]) <= _MAX_LOG_SPREAD_DIFFERENCE
             is_match &= is_conversion | ~(own["is_tone"] & chunk["is_tone"])
+            deviations, own_deviations = _compute_deviations(directions), self._deviations[window]
+            is_steady = ~deviations.any(axis=1, keepdims=True) | ~own_deviations.any(axis=1)
+            cosines = deviations @ own_deviations.T
+            is_match &= is_conversion | is_steady | (cosines >= _MIN_DEVIATION_COSINE)
             rows, columns = np.nonzero(is_match)
             np.minimum.at(matches, self._order[window][columns], positions[rows])
         return matches
@@ -111,6 +120,20 @@ def _normalize_spectra(signatures: NDArray[np.void]) -> NDArray[np.float32]:
     spectra: NDArray[np.float32] = signatures["spectra"].astype(np.float32)
     spectra /= np.maximum(np.linalg.norm(spectra, axis=1, keepdims=True), 1)
     return spectra
+
+
+def _compute_deviations(directions: NDArray[np.float32]) -> NDArray[np.float32]:
+    """Return for each recording a unit vector, or zeros if it is a steady sound.
+
+    Each cell loses its projection on the mean, and so its loudness, which is lower at both ends.
+    """
+    cells = directions.reshape(-1, len(_CELL_CENTERS), _BIN_COUNT)
+    means = cells.sum(axis=1, keepdims=True)
+    means /= np.maximum(np.linalg.norm(means, axis=2, keepdims=True), 1)
+    deviations: NDArray[np.float32] = (cells - cells @ means.mT * means).reshape(directions.shape)
+    norms = np.linalg.norm(deviations, axis=1, keepdims=True)
+    deviations /= np.where(norms < _MIN_DEVIATION_NORM, np.inf, norms)
+    return deviations
 
 
 def _hash_name(name: str) -> int:
