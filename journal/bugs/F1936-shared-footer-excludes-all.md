@@ -12,6 +12,6 @@ does not count, and the backups of a growing file count once. So many copies of 
 
 Excluding `huggingface_hub/cli/*.py` as text now matches 2 of that package's 36 top-level modules, instead of 18. With the denser samples, excluding half of Python's top-level modules matches 3 of the other 84, instead of none.
 
-**Cost.** A short excluded passage that was pasted into 5 different longer files counts as boilerplate there. With an exclusion, `chat` reads its files twice.
+**Cost.** A part of an excluded file that was pasted into 5 different longer files counts as boilerplate there ([F2054](F2054-quoted-letter-becomes-boilerplate.md)). With an exclusion, `chat` reads its files twice.
 
 **Tests.** `test_exclusion_of_a_short_note_spares_files_with_its_footer` and `test_many_copies_of_an_excluded_file_are_no_boilerplate` in `tests/contributor/test_edited_copies.py`.

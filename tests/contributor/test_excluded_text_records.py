@@ -55,7 +55,7 @@ async def list_items_after_exclusion(specification, tmp_path, records):
 
 async def test_exclusion_spares_records_with_the_same_template(chat, tmp_path):  # noqa: F811
     template = create_text(0, 1, 20)
-    records = [{"text": f"{create_text(seed, 1, seed)}\n{template}"} for seed in range(20, 40)]
+    records = [{"text": f"{create_text(seed, 1, seed)}\n{template}"} for seed in range(40, 60)]
     assert len(await list_items_after_exclusion(chat, tmp_path, records)) == 19
 
 
@@ -79,3 +79,25 @@ def test_exclusion_spares_files_with_a_long_footer(tmp_path, body_count, footer_
 def test_exclusion_covers_a_short_quotation(tmp_path):
     text = create_text(0)
     assert list_usable_texts(tmp_path, text, letter=create_text(1) + text[:1000]) == []
+
+
+@pytest.mark.parametrize("is_whole", [False, True])
+def test_quotations_do_not_release_an_edited_copy(tmp_path, is_whole):
+    """F2054"""
+    letter = create_text(0, 8)
+    quotation = letter if is_whole else letter[40:]
+    replies = {f"reply{seed}": create_text(seed) + quotation for seed in range(1, 7)}
+    paths = list_usable_texts(tmp_path, letter, copy=quotation + create_text(9, 1), **replies)
+    assert b"copy.txt" not in paths
+
+
+@pytest.mark.parametrize(
+    "start",
+    [0, pytest.param(40, marks=expect_failure("F2054: a part in 5 files counts as a footer"))],
+)
+@pytest.mark.parametrize("paragraph_count", [1, 8])
+def test_exclusion_covers_many_replies_that_quote_it(tmp_path, paragraph_count, start):
+    letter = create_text(0, paragraph_count)
+    quotation = textwrap.indent(textwrap.fill(letter[start:]), "> ")
+    replies = {f"reply{seed}": f"{create_text(seed)}\n{quotation}\nAnn" for seed in range(1, 7)}
+    assert list_usable_texts(tmp_path, letter, other=create_text(9), **replies) == [b"other.txt"]
