@@ -42,8 +42,10 @@ The tutorial's install lacked the constraints file, a port was in use, and two c
 |---|---|---|---|---|
 | b5408f5b | 199 | 1.50 | 61 | 807 |
 | dcd8c839 | 200 | 1.44 | 18 | 158 |
+| ebb1e478, with [F71](bugs/F71-honest-refusals.md)'s fix | 207 honest | Not comparable | 178 | 3,670 |
 
-The second run refused no honest turn, broke no promise, and raised the accuracy from 0.638 to 0.767. Both suspended pay within 25 versions, although `init` predicted 146 to 341.
+The third run broke no promise, and raised the accuracy from 0.634 to 0.771, with 1,240 people paid an hour. Of 220 honest turns, one was refused, and **12 missed their slots** (F1541). Two of 26 cheating turns were accepted, and earned nothing.
+The second run refused no honest turn, broke no promise, and raised the accuracy from 0.638 to 0.767. The first two suspended pay within 25 versions, although `init` predicted 146 to 341.
 In the first, one turn of level 9 ended the suspension for about 60 versions. Two runs cannot tell that from chance, so the cost of [F1710](bugs/F1710-product-with-the-metric.md) on this workload is not established.
 
 The deterministic simulator had no failure in 20,000 seeds from 190000000, at 4dc13dc8. [The promise check](promise-check.md#the-harmful-member-reaches-the-gate-again) failed there.
@@ -57,6 +59,17 @@ The 106 reproductions of the bugs of b5408f5b ran once at 52281eca. Two that nee
 | 1 | **Shows the open F1780.** |
 | 5 | Did not reach their case, because a fix removes its precondition: those of F1761, F1766, F1709, F1776 and F1840. A replacement of each passes. |
 | 1 | Did not run, because that environment lacked timm. |
+
+### Independent, model-run tests
+
+| Test | Commit | Result |
+|---|---|---|
+| Ten records of clients' requests, with about 151,000 attempts and 219 faults, three upgrades and four disaster recoveries | 21e9e3c1 | No lost entry, fork or repeated payment. [F1921](bugs/F1921-inverse-makes-every-turn-a-copy.md). Four flags of a short window came from stalls of the recorder. |
+| 132 undos and overturns under load, in those records | 21e9e3c1 | **Only one became a restore.** Its loss was 1.94, against 2.05 for the inverse. Seven restores in the upgrades were better than their inverses too. |
+| Upgrades from 0.2.0, 0.3.0 and 0.4.0, all at once and one machine at a time | 32ba70ca | All six ended with rules 5, paid turns, the expected balances and a valid ledger. From 0.4.0, the chain kept committing with open turns, challenges and undos. |
+| The tutorial with dinov2-small on CIFAR-10, for 10 turns | e86d33f1 | Published: a loss of 0.344 and 91%. The export, scored outside: 0.3440 and 91.4%. [F1947](bugs/F1947-validator-memory.md). |
+| With SmolLM2-135M-Instruct on Code Alpaca, for **4 turns** | e86d33f1 | 0.788 and 80%, against 0.7883 and 80.3% |
+| With whisper-tiny on the Free Spoken Digit Dataset, for **4 turns** | e86d33f1 | A word error rate of 69%, against 69.2%. **`init` crashed** ([F1942](bugs/F1942-low-rank-gradient-crashes-training.md)), so the run had no initial training. |
 
 ## Before that
 
