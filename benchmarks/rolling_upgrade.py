@@ -38,9 +38,9 @@ NEXT_RELEASE_EDITS: list[_Edit] = [
     ("protocol/network.py", "    deposit: ", f"    reward_cap: int = {_REWARD_CAP}\n    deposit: "),
     (
         "ledger/rules/audits.py",
-        "    audit = Audit(",
-        f"    if turn.rules_version >= {_NEXT_VERSION}:\n"
-        "        reward = min(reward, state.get_terms(turn).reward_cap)\n    audit = Audit(",
+        "compute_reward(state, turn, report),",
+        "min(compute_reward(state, turn, report), state.get_terms(turn).reward_cap)"
+        f" if turn.rules_version >= {_NEXT_VERSION} else compute_reward(state, turn, report),",
     ),
     ("protocol/reasons.py", "The turn was accepted, and", "The turn passed the gate, and"),
 ]

@@ -60,6 +60,9 @@ The 106 reproductions of the bugs of b5408f5b ran once at 52281eca. Two that nee
 | 5 | Did not reach their case, because a fix removes its precondition: those of F1761, F1766, F1709, F1776 and F1840. A replacement of each passes. |
 | 1 | Did not run, because that environment lacked timm. |
 
+The promise check with seed 2101, at 48f36b1f, **ended without a verdict** by a defect of its own. Its edit for the next release used a variable that a fix had removed, so the leader failed at the first audit under those rules.
+The edit is corrected.
+
 ### Independent, model-run tests
 
 | Test | Commit | Result |
