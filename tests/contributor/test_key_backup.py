@@ -229,7 +229,16 @@ async def test_restored_account_refuses_an_outdated_record(tmp_path, command):
                 )
 
 
-@expect_failure("F1943: it looks like a second machine with other data")
+def test_key_restored_after_join_needs_the_old_records(state, tmp_path):
+    """F2140: the user has joined with a new key first, and removed it."""
+    (restored := StateDirectory(tmp_path / "restored")).initialize(state.load_invite())
+    restored.key_path.unlink()
+    restored.restore_key(state.load_key(), state.load_invite())
+    with pytest.raises(StateError, match="no exclusions"):
+        require_moved_decisions(restored)
+
+
+@expect_failure("F1943: without epsilon, it looks like a second machine with other data")
 async def test_state_directory_from_an_earlier_backup_refuses_its_outdated_record(tmp_path):
     async with run_network(tmp_path) as network:
         state = await network.create_account()

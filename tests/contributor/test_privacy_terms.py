@@ -11,14 +11,17 @@ from msgspec.structs import replace
 from mirelay.cli.sessions import Session
 from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.examples import UsedExamples
+from mirelay.contributor.key_backup import encode_backup
 from mirelay.contributor.privacy_terms import require_shown_guarantee
 from mirelay.contributor.requirements import Limits
+from mirelay.contributor.state import StateError
 from mirelay.contributor.submission import SelfCheckError
 from mirelay.contributor.terms import TermsError
 from mirelay.protocol.network import RecipeRecord
 from mirelay.tasks.task import TaskError
 from tests.contributor.network import TIMEOUT_S, run_validator
 from tests.contributor.scripted import CrashingContributor, ScriptedContributor
+from tests.support.commands import run_mirelay
 
 
 @pytest.fixture
@@ -58,6 +61,26 @@ async def test_weaker_guarantee_needs_agreement(network, set_epsilon, epsilon):
         await start_session(state)
     await start_session(state, accepts_weaker_privacy=True)
     assert (await network.contribute(state))[0].version == 1
+
+
+async def test_outdated_record_stops_private_turns(network, set_epsilon, tmp_path):
+    """F1943: `--new-data` ends the refusal, but only until the next own submission."""
+    set_epsilon(8)
+    await start_session(state := await network.create_account())
+    (backup_path := tmp_path / "key.txt").write_text(
+        encode_backup(state.load_key(), state.load_invite())
+    )
+    await network.contribute(state)
+    for turn_id in (2, 3):
+        outdated_record = state.used_examples_path.read_bytes()
+        await network.contribute(state, network.create_options(seed=turn_id))
+        await start_session(state)
+        state.used_examples_path.write_bytes(outdated_record)
+        with pytest.raises(StateError, match=f"turn {turn_id} .*--new-data"):
+            await start_session(state)
+        arguments = ("key", "restore", backup_path, "--new-data", "--directory", state.path)
+        await asyncio.to_thread(run_mirelay, *arguments)
+        await start_session(state)
 
 
 async def test_agreement_during_a_pending_turn_is_recorded(network, set_epsilon):

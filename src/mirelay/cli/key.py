@@ -85,6 +85,7 @@ def restore_key(file: BinaryIO, new_data: bool, directory: StateDirectory, as_js
     if damaged_path is not None:
         lines.append(f"The damaged key file is kept as {damaged_path}.")
     if new_data:
+        write_file_atomically(directory.new_data_marker_path, b"")
         directory.restore_marker_path.unlink(missing_ok=True)
     elif directory.restore_marker_path.exists():
         advice = describe_required_records(directory)

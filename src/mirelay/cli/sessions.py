@@ -31,7 +31,11 @@ from mirelay.contributor.data_stamps import has_example_stamps
 from mirelay.contributor.decision_contents import refresh_selection
 from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.host import Contributor, NoPendingTurnError
-from mirelay.contributor.moved_records import require_moved_decisions, require_moved_examples
+from mirelay.contributor.moved_records import (
+    needs_complete_record,
+    require_moved_decisions,
+    require_moved_examples,
+)
 from mirelay.contributor.privacy_terms import (
     infer_shown_guarantee,
     is_notice_current,
@@ -142,11 +146,13 @@ class Session:
             return await self._verify_limits(client)
 
     async def _require_moved_records(self, client: NetworkClient) -> None:
-        if (directory := self._device.directory).restore_marker_path.exists():
+        directory = self._device.directory
+        is_restored = directory.restore_marker_path.exists()
+        if is_restored or await needs_complete_record(directory, client):
             account = await client.get_account_or_empty(self._account_id)
             await require_moved_examples(directory, client, account.turn_ids)
-            if has_example_stamps((await client.get_genesis()).task):
-                require_moved_decisions(directory)
+        if is_restored and has_example_stamps((await client.get_genesis()).task):
+            require_moved_decisions(directory)
 
     async def verify_contribution(
         self, max_deposit: int | None, *, can_resume_turn: bool = True

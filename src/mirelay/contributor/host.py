@@ -408,6 +408,7 @@ class Contributor(Worker):
                 turn.parent_version + 1, result.weights_hash, result.example_ids, self._saved_hash
             )
             self._saved_hash = result.weights_hash
+            self.device.directory.new_data_marker_path.unlink(missing_ok=True)
             try:
                 save_encoded_turn(self.device.directory.submission_path, turn, result)
             except OSError as error:

@@ -29,6 +29,13 @@ def require_moved_decisions(directory: StateDirectory) -> None:
         )
 
 
+async def needs_complete_record(directory: StateDirectory, client: NetworkClient) -> bool:
+    """Under `epsilon`, an example that the record lacks would spend its budget again."""
+    if directory.new_data_marker_path.exists():
+        return False
+    return (await client.get_recipe(None)).epsilon is not None
+
+
 async def require_moved_examples(
     directory: StateDirectory, client: NetworkClient, turn_ids: Sequence[int]
 ) -> None:
@@ -39,6 +46,7 @@ async def require_moved_examples(
         if UsedExamples(directory).has_submission(submission.weights_hash):
             return
         raise StateError(
-            f"This account has submitted turn {turn_id} on another machine, and this one has no "
-            f"record of its examples. {describe_required_records(directory)}"
+            f"This account has submitted turn {turn_id} on another machine or from a later state "
+            "of this directory, and its examples are not recorded here. "
+            + describe_required_records(directory)
         )

@@ -73,6 +73,8 @@ class StateDirectory:
         self.signatures_path = path / "signatures-1.npy"  # The number is the format version.
         # It exists from a `key restore` on a new machine until the old records are known.
         self.restore_marker_path = path / "restored-key"
+        # It exists from `key restore --new-data` until this directory's next submission.
+        self.new_data_marker_path = path / "new-data"
         self.key_path = path / "key.json"
         self.checkpoint_file = CheckpointFile(path, "mirelay ledger accept-restore")
         self.generation_file = GenerationFile(path)
@@ -100,7 +102,7 @@ class StateDirectory:
                 if os.path.lexists(self.key_path):
                     damaged_path = self.path / f"key.damaged-{secrets.token_hex(4)}.json"
                     self.key_path.rename(damaged_path)
-                elif self._find_intact_invite() is None:
+                else:
                     write_file_atomically(self.restore_marker_path, b"")
                 save_key(key, self.key_path)
             if self._find_intact_invite() is None:  # An existing invite may have newer URLs.
