@@ -14,8 +14,9 @@ from tests.support.known_bugs import expect_failure
         "My name is Jane Roe, and I was diagnosed with epilepsy last spring.",
         "Send it to 14 Example Street, Springfield, second floor.",
         "To get into my bank account, just type Tr0ub4dor&3 and press enter.",
+        "The wifi password is Zebra(41)",  # F2051: it has the form of a call.
     ],
-    ids=["name", "address", "password"],
+    ids=["name", "address", "password", "call"],
 )
 def test_private_text_is_skipped(text):
     assert has_secret(text) or has_personal_data(text)
