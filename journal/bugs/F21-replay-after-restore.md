@@ -45,5 +45,8 @@ rolling upgrade adds nothing. A tick with a random time was rejected: few values
 It costs one entry for each cold start under rules 2, and requests get `replica_recovering` until that commits. The state has one
 more field, so older state snapshots are rebuilt. The test is `test_rules_2_refuse_a_lost_request_after_an_identical_cold_start`.
 
+**A suspicion that was ruled out.** A replica with a full disk can give the operator's command an outdated checkpoint. The leader compares it with the last cold start, which follows every entry of a backup, so its age does not matter.
+`test_operator_request_with_an_outdated_checkpoint_is_not_replayed` shows the refusal on three replicas. Only a rollback without a cold start depends on the age: that of a single replica, which has no outdated peer, and an undetected memory snapshot (F1031).
+
 **Removed tests.** Commit d3444513 ("Port the server tests to slots, and test competing members") removed
 `test_rules_2_refuse_a_lost_request_after_an_identical_cold_start`.

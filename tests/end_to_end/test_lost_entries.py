@@ -80,6 +80,24 @@ async def test_lost_requests_with_a_surviving_checkpoint_are_not_replayed(start_
     assert [(item.amount, item.payout_reference) for item in export.payments] == [(7, "new")]
 
 
+async def test_operator_request_with_an_outdated_checkpoint_is_not_replayed(start_network):
+    """A replica with a full disk answers the operator's read with such a checkpoint."""
+    network = await start_network(3)
+    await network.client.get_network()
+    operator, outdated_checkpoint = network.operator, network.client.checkpoint
+    await operator.fund_pool(1)
+    await back_up_network(network)
+    request = commands.FundPool(500)
+    message = operator.key.sign(
+        network.invite.network_id, Purpose.REQUEST, request, outdated_checkpoint
+    )
+    await network.client.submit_signed(message)
+    await restore_network(network)
+    async with NetworkClient(network.invite) as client:
+        with pytest.raises(RequestError, match="may be a copy"):
+            await client.submit_signed(message)
+
+
 @pytest.mark.parametrize("replica_count", [1, 3])
 async def test_request_from_the_first_restore_of_a_backup_is_not_replayed(
     start_network, replica_count

@@ -78,3 +78,30 @@ def test_cause_is_found(part, changes, expected):
 def test_causes_are_found_without_a_ledger():
     health = NetworkHealth([ReplicaHealth(0, None, "refused")], None, LedgerStop("", ""), None)
     assert list_codes(health) == "NO_MAJORITY replica_unreachable"
+
+
+@pytest.mark.parametrize(
+    ("states", "code", "is_expiry_the_cause"),
+    [
+        ("valid expired expired", "not_committing", True),
+        ("valid expired down", "not_committing", True),
+        ("expired expired expired", "no_majority", True),
+        ("valid valid expired", "not_committing", False),
+        ("valid down down", "no_majority", False),
+    ],
+)
+def test_stall_names_expired_certificates_that_prevent_a_majority(
+    states, code, is_expiry_the_cause
+):
+    """F2104"""
+    errors = {"expired": "certificate verify failed: certificate has expired", "down": "refused"}
+    status = replace(REPLICA, has_recent_leader=code == "not_committing")
+    replicas = [
+        ReplicaHealth(index, status if state == "valid" else None, errors.get(state))
+        for index, state in enumerate(states.split())
+    ]
+    scheduler = replace(SCHEDULER, is_clock_stopped=True) if code == "not_committing" else None
+    headline = list_findings(NetworkHealth(replicas, None, LedgerStop("", ""), scheduler), NOW_S)[0]
+    assert headline.code == code
+    assert ("certificate" in headline.cause) is is_expiry_the_cause
+    assert ("network renew" in headline.remedy) is is_expiry_the_cause

@@ -1,6 +1,7 @@
 """Mount points, new volumes and leftover files as the outputs of the operator's commands."""
 
 import errno
+import os
 import re
 from pathlib import Path
 from unittest.mock import AsyncMock, Mock
@@ -14,6 +15,7 @@ from mirelay.operator.payments.payout_files import Payment, encode_payments
 from mirelay.operator.payments.payouts import PayoutExport
 from mirelay.operator.recovery.backup import create_backup, restore_backup, verify_backup
 from mirelay.protocol.network import Role
+from mirelay.storage import files
 from mirelay.storage.directories import stage_directory
 from tests.operator import test_backup_files
 from tests.support.commands import get_error_message, run_mirelay
@@ -67,6 +69,33 @@ def test_payouts_fail_if_nothing_is_due_and_the_output_holds_a_batch(tmp_path, m
     path.write_bytes(content := encode_payments("", [Payment(1, "pay-1", "a" * 64, 777, "", {})]))
     assert "exists with other content" in get_error_message(*arguments)
     assert path.read_bytes() == content
+
+
+@pytest.fixture
+def voucher_arguments(tmp_path, monkeypatch):
+    monkeypatch.setattr(Operator, "load", lambda directory: Mock())
+    monkeypatch.setattr(credits, "encode_voucher", lambda token: "voucher")
+    return "network", "voucher", 5, "--directory", tmp_path, "-o", tmp_path / "vouchers.txt"
+
+
+def test_voucher_file_and_its_directory_are_synced(tmp_path, monkeypatch, voucher_arguments):
+    """F2101"""
+    synced = []
+    monkeypatch.setattr(files, "fsync_file", lambda descriptor: synced.append(os.fstat(descriptor)))
+    monkeypatch.setattr(credits, "fsync_file", files.fsync_file, raising=False)
+    assert run_mirelay(*voucher_arguments).exit_code == 0
+    path = voucher_arguments[-1]
+    assert [item.st_ino for item in synced] == [path.stat().st_ino, tmp_path.stat().st_ino]
+    assert (synced[0].st_size, synced[0].st_mode & 0o777) == (len("voucher\n"), 0o600)
+    assert "exists" in get_error_message(*voucher_arguments)
+    assert path.read_text() == "voucher\n"
+
+
+def test_voucher_file_is_deleted_after_a_failed_write(monkeypatch, voucher_arguments):
+    error = OSError(errno.ENOSPC, "No space left on device")
+    monkeypatch.setattr(credits, "fsync_file", Mock(side_effect=error), raising=False)
+    assert "vouchers.txt" in get_error_message(*voucher_arguments)
+    assert not voucher_arguments[-1].exists()
 
 
 def test_manual_moves_a_replacement_to_the_directory_of_its_unit():

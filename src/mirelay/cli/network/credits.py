@@ -2,6 +2,7 @@
 
 import os
 import secrets
+from functools import partial
 from pathlib import Path
 
 import click
@@ -18,7 +19,7 @@ from mirelay.operator.administration import Operator
 from mirelay.operator.payments.payout_files import encode_payments
 from mirelay.operator.payments.payouts import export_payouts
 from mirelay.protocol.tokens import encode_voucher
-from mirelay.storage.files import write_output
+from mirelay.storage.files import attribute_full_disk, fsync_directory, fsync_file, write_output
 
 _output_type = click.Path(dir_okay=False, path_type=Path)
 
@@ -46,10 +47,23 @@ def issue_vouchers(
     ]
     if output is None:
         return {"vouchers": vouchers}, vouchers
-    with open(output, "x", opener=lambda path, flags: os.open(path, flags, 0o600)) as file:
-        file.writelines(f"{voucher}\n" for voucher in vouchers)
+    _write_new_file(output, "".join(f"{voucher}\n" for voucher in vouchers))
     text = f"Wrote {count:,} vouchers for {count * amount:,} credits in total to {output}."
     return {"count": count, "output": output}, [text]
+
+
+def _write_new_file(path: Path, text: str) -> None:
+    """Durably create the private file `path`. A failed write leaves no partial file."""
+    file = open(path, "x", opener=partial(os.open, mode=0o600))  # noqa: SIM115
+    try:
+        with attribute_full_disk(path), file:
+            file.write(text)
+            file.flush()
+            fsync_file(file.fileno())
+    except BaseException:
+        path.unlink()
+        raise
+    fsync_directory(path.parent)
 
 
 @create_operator_command("fund")

@@ -47,6 +47,11 @@ def get_initialization_record_directory() -> Path:
     return platformdirs.user_cache_path("mirelay")
 
 
+def get_replacement_plan_path(operator_directory: Path, role: Role, index: int) -> Path:
+    """This file exists only while a `network replace` is unfinished."""
+    return operator_directory / f"replacement-{role}-{index}.json"
+
+
 def load_invite(operator_directory: Path) -> Invite:
     return decode_invite((operator_directory / INVITE_FILE).read_text(encoding="utf-8-sig"))
 

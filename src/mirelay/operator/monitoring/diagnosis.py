@@ -9,10 +9,16 @@ from mirelay.client.checkpoint_file import CheckpointFile
 from mirelay.client.generation_file import GenerationFile
 from mirelay.client.overviews import fetch_conclusive_result
 from mirelay.operator.genesis.estimates import compute_daily_turn_count
-from mirelay.operator.monitoring.health import LAG_REMEDY, NetworkHealth, fetch_network_health
+from mirelay.operator.monitoring.health import (
+    LAG_REMEDY,
+    NetworkHealth,
+    ReplicaHealth,
+    fetch_network_health,
+    get_majority_count,
+)
 from mirelay.protocol.api import NetworkStatus, SchedulerStatus
 from mirelay.protocol.pay import PayOutlook
-from mirelay.protocol.stalls import Stall, list_stalls
+from mirelay.protocol.stalls import Stall, StallScope, list_stalls
 from mirelay.protocol.tokens import Invite
 
 CERTIFICATE_WARNING_S = 30 * 86_400
@@ -76,10 +82,7 @@ def find_stall(health: NetworkHealth) -> Stall | None:
 
 def list_findings(health: NetworkHealth, wall_time_s: float) -> list[Finding]:
     """Return every finding, blocking ones first. `wall_time_s` only dates certificates."""
-    findings = [
-        Finding(stall.code, True, stall.cause, _describe_remedy(stall, health))
-        for stall in _list_health_stalls(health)
-    ]
+    findings = [_describe_stall(stall, health) for stall in _list_health_stalls(health)]
     findings += _check_ledger(health)
     findings += _check_replicas(health, wall_time_s)
     if health.network is not None:
@@ -93,6 +96,27 @@ def list_findings(health: NetworkHealth, wall_time_s: float) -> list[Finding]:
 def _list_health_stalls(health: NetworkHealth) -> list[Stall]:
     replicas = [replica.status for replica in health.replicas]
     return list_stalls(replicas, health.network, health.scheduler)
+
+
+def _describe_stall(stall: Stall, health: NetworkHealth) -> Finding:
+    expired_ids = [str(item.replica_id) for item in health.replicas if _is_expired(item)]
+    reachable_count = sum(item.status is not None for item in health.replicas)
+    lacks_majority = reachable_count < get_majority_count(len(health.replicas))
+    if stall.scope is StallScope.LEDGER and expired_ids and lacks_majority:
+        cause = (
+            f"Clients reach no majority of the {len(health.replicas)} replicas. Expired "
+            f"certificates: replica {', '.join(expired_ids)}."
+        )
+        remedy = (
+            "Run `mirelay network renew` on each expired certificate.pem, and restart its replica. "
+            "Start any replica that is down."
+        )
+        return Finding(stall.code, True, cause, remedy)
+    return Finding(stall.code, True, stall.cause, _describe_remedy(stall, health))
+
+
+def _is_expired(replica: ReplicaHealth) -> bool:
+    return "certificate has expired" in (replica.error or "")
 
 
 def _describe_remedy(stall: Stall, health: NetworkHealth) -> str:
@@ -145,7 +169,7 @@ def _check_replicas(health: NetworkHealth, wall_time_s: float) -> Iterator[Findi
                 f"successor. Then repeat `mirelay network replace replica {replica.replica_id}`."
             )
             yield Finding("replacement_lost", False, cause, remedy)
-        elif "certificate has expired" in (replica.error or ""):
+        elif _is_expired(replica):
             yield Finding("certificate_expired", False, f"{name}'s certificate expired.", _RENEWAL)
         else:
             remedy = "Start it. If it exits, its log names the cause, such as a full disk."

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from mirelay.client.generation_file import GenerationFile
 from mirelay.client.network_client import NetworkClient
-from mirelay.operator.configuration.layout import CONFIG_FILE
+from mirelay.operator.configuration.layout import CONFIG_FILE, get_replacement_plan_path
 from mirelay.operator.configuration.node_files import PRIVATE_FILE_MODE
 from mirelay.operator.configuration.specification import check_distinct_ports
 from mirelay.operator.monitoring.health import fetch_replica_health, get_majority_count
@@ -102,7 +102,7 @@ async def commit_reissued_keys(
             operator_directory / _MEMBERS_FILE,
         )
         epoch = 0
-    issued = {role: _load_issued_generations(operator_directory, role) for role in Role}
+    issued = {role: load_issued_generations(operator_directory, role) for role in Role}
     successors, revived_replicas = [], []
     for member in members:
         issued_generation = issued[member.role][member.index]
@@ -119,6 +119,13 @@ async def commit_reissued_keys(
             successors.append(reissued.get((member.role, member.index), _revoke_key(member, epoch)))
         elif is_replaced:
             revived_replicas.append(member)
+        elif get_replacement_plan_path(operator_directory, member.role, member.index).exists():
+            _logger.warning(
+                "The replacement of %s %d is unfinished, so its earlier keys may be valid. To "
+                "revoke them, repeat `mirelay network replace`.",
+                member.role,
+                member.index,
+            )
     successors += await _plan_replica_revocations(client, revived_replicas, issued[Role.REPLICA])
     for successor in successors:
         await client.submit_request(operator_key, ReplaceMember(successor))
@@ -166,8 +173,18 @@ def _revoke_key(member: Member, generation: int) -> Member:
     return replace(member, generation=generation, public_key=SigningKey.generate().public_key)
 
 
-def _load_issued_generations(operator_directory: Path, role: Role) -> Counter[int]:
-    return GenerationFile(operator_directory, f"issued-{role}s.json").load_generations()
+def load_issued_generations(operator_directory: Path, role: Role) -> Counter[int]:
+    """Return, by index, the newest generation that `network replace` wrote to an output."""
+    return _get_issued_file(operator_directory, role).load_generations()
+
+
+def record_issued_generation(operator_directory: Path, member: Member) -> None:
+    generations = Counter({member.index: member.generation})
+    _get_issued_file(operator_directory, member.role).advance_generations(generations)
+
+
+def _get_issued_file(operator_directory: Path, role: Role) -> GenerationFile:
+    return GenerationFile(operator_directory, f"issued-{role}s.json")
 
 
 def _load_members(operator_directory: Path) -> list[Member]:

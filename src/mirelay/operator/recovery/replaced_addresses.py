@@ -1,5 +1,6 @@
 """Remembers where `network replace` has moved a replica, whose `replica-N/` it leaves unchanged."""
 
+import logging
 from contextlib import suppress
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -15,6 +16,8 @@ from mirelay.protocol.network import Member, Role
 from mirelay.protocol.node_config import Peer, ReplicaConfig
 from mirelay.protocol.types import Message
 from mirelay.storage.files import write_file_atomically
+
+_logger = logging.getLogger(__name__)
 
 
 class _Move(Message, frozen=True):
@@ -61,6 +64,7 @@ def apply_learned_url(operator_directory: Path, config: ReplicaConfig, url: str)
     """Follow a move that another directory or release made, and that this one knows as `url`.
 
     Clients learn no `internal_port`. Any free one works, because all peers get the new one.
+    Nor do they learn `bind_host`, so the earlier one stays if it is a wildcard or of the same host.
     """
     file, address = GenerationFile(operator_directory), get_configured_address(config)
     generation = file.load_generations()[config.index]
@@ -71,8 +75,18 @@ def apply_learned_url(operator_directory: Path, config: ReplicaConfig, url: str)
     ):
         return config
     parts = urlsplit(url)
-    bind_host = address.bind_host if address.bind_host in ("0.0.0.0", "::") else None
+    is_bind_host_kept = parts.hostname == address.host or address.bind_host in ("0.0.0.0", "::")
+    bind_host = address.bind_host if is_bind_host_kept else parts.hostname
     address = replace(address, host=parts.hostname, bind_host=bind_host, port=parts.port)
+    _logger.warning(
+        "Replica %d has moved to %s, and this directory has no record of its --bind-host. It "
+        "listens on host=%s. If that machine lacks this address, as behind NAT, edit `host` in "
+        "its %s after this command.",
+        config.index,
+        url,
+        bind_host,
+        CONFIG_FILE,
+    )
     return _move_config(config, address, generation)
 
 

@@ -7,7 +7,6 @@ ledger that cannot commit until the successor runs (journal/bugs/F76-interrupted
 
 import asyncio
 import time
-from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterable, Mapping
 from contextlib import asynccontextmanager
 from pathlib import Path
@@ -17,7 +16,6 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from mirelay.client.errors import NetworkUnavailableError
-from mirelay.client.generation_file import GenerationFile
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.task_files import fetch_task
 from mirelay.operator.administration import Operator
@@ -29,6 +27,7 @@ from mirelay.operator.configuration.specification import (
     check_host_encoding,
 )
 from mirelay.operator.monitoring.health import fetch_replica_health, get_majority_count
+from mirelay.operator.recovery.key_epochs import load_issued_generations, record_issued_generation
 from mirelay.operator.recovery.remaining_majority import (
     MAJORITY_TIMEOUT_S,
     POLL_INTERVAL_S,
@@ -117,8 +116,7 @@ class _Replacement:
         self._current = current
         self._status = status
         self._plan_file = PlanFile(operator, current.role, current.index)
-        self._issued_file = GenerationFile(operator.directory, f"issued-{current.role}s.json")
-        issued_generation = self._issued_file.load_generations()[current.index]
+        issued_generation = load_issued_generations(operator.directory, current.role)[current.index]
         self._max_generation = max(current.generation, issued_generation, reported_generation)
         self.unfinished_plan: ReplacementPlan | None = None
         self.planned_address: ReplicaSpecification | None = None
@@ -175,7 +173,7 @@ class _Replacement:
             ) as staging_directory:
                 write_files(_create_writer(self._operator, self.replicas, plan), staging_directory)
                 await self._commit_plan(plan)
-                self._plan_file.save_plan(replace(plan, is_delivered=True))
+                _record_delivery(self._operator, self._plan_file, plan)
         if plan.address is not None:
             record_address(self._operator.directory, plan.member, plan.address)
         await self._client.get_network()
@@ -209,7 +207,6 @@ class _Replacement:
             return
         if member.role is Role.REPLICA:
             await _require_remaining_majority(self._client, member.index)
-        self._issued_file.advance_generations(Counter({member.index: member.generation}))
         self._plan_file.save_plan(plan)
         try:
             request = ReplaceMember(member, nonce=member.public_key)
@@ -219,6 +216,12 @@ class _Replacement:
                 f"{error}. The replacement may have been applied. Repeat the command to complete "
                 f"it: {self._plan_file.path} holds the new key."
             ) from error
+
+
+def _record_delivery(operator: Operator, plan_file: PlanFile, plan: ReplacementPlan) -> None:
+    """From here on, `accept-restore` repeats the revocation if the ledger lacks it."""
+    record_issued_generation(operator.directory, plan.member)
+    plan_file.save_plan(replace(plan, is_delivered=True))
 
 
 def _create_writer(
@@ -328,7 +331,7 @@ async def _deliver_awaited_successor(
         ) as staging_directory:
             writer = _create_writer(operator, plan.replicas, plan)
             writer.write_replica(staging_directory, plan.member, plan.key, plan.address)
-            plan_file.save_plan(replace(plan, is_delivered=True))
+            _record_delivery(operator, plan_file, plan)
     raise ReplacementError(
         f"The replacement of replica {plan.member.index} is not confirmed: the ledger has no "
         f"leader, and may need the successor to elect one. {output_directory} holds it. Stop the "

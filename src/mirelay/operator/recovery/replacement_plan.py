@@ -42,7 +42,7 @@ class ReplacementPlan(Message, frozen=True, kw_only=True):
 
 class PlanFile:
     def __init__(self, operator: Operator, role: Role, index: int) -> None:
-        self.path = operator.directory / f"replacement-{role}-{index}.json"
+        self.path = names.get_replacement_plan_path(operator.directory, role, index)
 
     def load_plan(self) -> ReplacementPlan | None:
         try:

@@ -1,0 +1,68 @@
+"""`accept-restore` after a `network replace` that delivered no key (F2100)."""
+
+from unittest import mock
+
+import pytest
+
+from mirelay.client.errors import NetworkUnavailableError
+from mirelay.client.network_client import NetworkClient
+from mirelay.operator.recovery.replacement import replace_replica
+from mirelay.protocol.network import Role
+from tests.end_to_end.test_lost_revocations import require_revoked_validator
+from tests.end_to_end.test_replacement import replace_stub_validator
+from tests.support.restores import back_up_network, restore_network
+
+submit_request = NetworkClient.submit_request
+
+
+async def interrupt_replacement(replacement, *, is_committed=False):
+    async def lose_reply(client, key, request):
+        if is_committed:
+            await submit_request(client, key, request)
+        raise NetworkUnavailableError("No reply")
+
+    with (
+        mock.patch.object(NetworkClient, "submit_request", lose_reply),
+        pytest.raises(NetworkUnavailableError, match="Repeat the command"),
+    ):
+        await replacement
+
+
+async def fetch_members(network):
+    async with network.operator.connect() as client:
+        return (await client.get_network()).members
+
+
+async def test_uncommitted_replacements_revoke_no_member(start_network, tmp_path, caplog):
+    network = await start_network(3)
+    operator, members = network.operator, await fetch_members(network)
+    await interrupt_replacement(replace_replica(operator, 2, tmp_path / "replica", {}))
+    await interrupt_replacement(
+        replace_stub_validator(operator, 0, tmp_path / "validator", tmp_path / "secret_data.txt")
+    )
+    await operator.accept_restore()
+    assert await fetch_members(network) == members
+    for name in ("replica 2", "validator 0"):
+        assert f"The replacement of {name} is unfinished" in caplog.text
+
+
+@pytest.mark.parametrize("is_first_attempt_interrupted", [False, True])
+async def test_completed_replacement_is_repeated_beside_an_abandoned_one(
+    start_network, tmp_path, is_first_attempt_interrupted
+):
+    network = await start_network(1)
+    await back_up_network(network)
+
+    def replace_validator(name):
+        secret_path = tmp_path / "secret_data.txt"
+        return replace_stub_validator(network.operator, 0, tmp_path / name, secret_path)
+
+    if is_first_attempt_interrupted:
+        await interrupt_replacement(replace_validator("completed"), is_committed=True)
+    await replace_validator("completed")
+    if not is_first_attempt_interrupted:
+        await interrupt_replacement(replace_validator("abandoned"))
+    await restore_network(network)
+    await network.operator.accept_restore()
+    directory = network.cluster.layout.get_node_directory(Role.VALIDATOR, 0)
+    await require_revoked_validator(network.invite, directory)
