@@ -14,7 +14,9 @@ The status names a full disk among the causes, and [snapshots](F1790-snapshot-fi
 
 **Cost.** SQLite reports an exceeded quota with the code of any failed `write`, so a disk that fails those for good now leaves a lagging replica with an error in its log, instead of an exit.
 
-**What remains.** A start writes to the disk: RocksDB creates files when it opens, and a replica may serve only after it has stored the current term. Without that, it could answer with less than its earlier process did.
+**What remains.** A restarted replica serves no reads. It [needs no state snapshot](F2102-quota-ends-replica.md) to start: three replicas that were killed on full disks all started, answered with their status, and resumed by themselves once they had space.
+But they answered 0 of 19 reads. A replica may serve only after it has applied an entry of the current term, which a full disk cannot store. Without that, it could answer with less than its earlier process did, whose last commit index is not on the disk.
+After a clean stop, SQLite must also create the index of its write-ahead log, so the start fails. `network status` names the full disks.
 
 **Tests.** `tests/end_to_end/test_full_disks.py`, whose last test is expected to fail. The step of `test_repair.py` that required the exit now requires that the same process catches up.
 The fault `full_disk` counts as effective if the replica logs its resumption.

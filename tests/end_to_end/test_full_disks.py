@@ -1,9 +1,12 @@
 """A replica with little or no free space."""
 
+import asyncio
 import errno
 import resource
 import shutil
+import subprocess
 import sys
+from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
@@ -11,13 +14,15 @@ import pytest
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
 from mirelay.consensus import write_counter
-from mirelay.protocol.commands import SetPaused
+from mirelay.protocol.commands import FundPool, SetPaused
 from mirelay.protocol.errors import ErrorCode
 from mirelay.protocol.network import Role
 from mirelay.replica.blobs import rebuilder
-from mirelay.replica.disk.state_snapshots import StateSnapshots
+from mirelay.replica.disk.state_snapshots import SNAPSHOT_INTERVAL_COUNT, StateSnapshots
 from tests.contributor.network import run_network
+from tests.dashboard.conftest import require_program
 from tests.end_to_end import test_archive
+from tests.replica.test_state_snapshots import register_accounts, wait_for_snapshot
 from tests.support.waiting import TIMEOUT_S
 
 network = test_archive.network
@@ -71,6 +76,42 @@ async def test_single_replica_withholds_a_receipt_until_its_counter_has_space(
                 await network.client.submit_request(key, request, timeout_s=1)
             assert (await network.client.get_head()).version == 0
         await network.client.submit_request(key, request)
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="It needs LD_PRELOAD and /proc.")
+async def test_replica_runs_without_a_state_snapshot_under_a_quota(start_network, tmp_path):
+    """F2102: the log reuses its files, so only the state snapshot exceeds the quota."""
+    library_path, trigger_path = tmp_path / "exceeded_quota.so", tmp_path / "trigger"
+    source_path = Path(__file__).with_name("exceeded_quota.c")
+    command = [require_program("cc"), "-shared", "-fPIC", "-o", library_path, source_path]
+    await asyncio.to_thread(subprocess.run, command, check=True)
+    session = await start_network(1)
+    cluster, directory = session.cluster, session.get_data_directory(0)
+    await session.validator.stop_polling()
+    cluster.kill_node(Role.REPLICA, 0)
+    environment = {
+        "LD_PRELOAD": str(library_path),
+        "QUOTA_DIRECTORY": f"{directory.state_snapshot_path}/",
+        "QUOTA_TRIGGER": str(trigger_path),
+    }
+    # Without `env`, the tests' fork server would start it, and ignore LD_PRELOAD.
+    command = ["env", *cluster.get_command(Role.REPLICA, 0)]
+    process = cluster.start_command(Role.REPLICA, 0, command, environment)
+    await cluster.wait_until_serving()
+
+    async def commit_and_read_log():
+        await session.client.submit_request(session.operator.key, FundPool(1))
+        return cluster.get_log_path(Role.REPLICA, 0).read_text()
+
+    trigger_path.touch()
+    for _ in range(10 * SNAPSHOT_INTERVAL_COUNT):
+        if "Starting again" in await commit_and_read_log():
+            break
+    assert "Disk quota exceeded" in await commit_and_read_log()
+    trigger_path.unlink()
+    await register_accounts(session)
+    await wait_for_snapshot(session, directory)
+    assert process.poll() is None
 
 
 @pytest.mark.xfail(strict=True, raises=OSError, reason="F1780: a start writes to the disk")

@@ -12,6 +12,9 @@ from mirelay.protocol.api import RecoveryState, ReplicaStatus
 def create_replica(replica_id, kind):
     if kind == "down":
         return ReplicaHealth(replica_id, None, "refused")
+    if kind == "full":
+        replica = create_replica(replica_id, "alone")
+        return replace(replica, status=replace(replica.status, free_disk_bytes=0))
     states = {"leader": "current", "follower": "current", "alone": "current", "empty": "recovering"}
     state = RecoveryState(states.get(kind, kind))
     status = ReplicaStatus(
@@ -40,6 +43,7 @@ def create_replica(replica_id, kind):
         ("leader catching_up catching_up", "counts toward no commit"),
         ("empty empty empty", "Restore a backup"),
         ("alone alone alone", "internal ports"),
+        ("alone full full", "Free space on the disks of replicas [1, 2]"),
     ],
 )
 def test_stop_reason_names_the_remedy(kinds, expected):

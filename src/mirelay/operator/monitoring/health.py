@@ -18,6 +18,7 @@ from mirelay.protocol.network import Member, Role
 from mirelay.protocol.tokens import Invite
 
 _LEDGER_TIMEOUT_S = 5.0
+_FULL_DISK_FREE_BYTES = 1 << 20
 LAG_REMEDY = "Check its disk and its links to the other replicas, and stop no other replica."
 
 
@@ -177,10 +178,15 @@ def find_ledger_stop(replicas: list[ReplicaHealth]) -> LedgerStop | None:
     damaged_ids = [
         item.replica_id for item in statuses if item.has_lost_entries and item.leader_id is None
     ]
+    full_ids = [
+        item.replica_id
+        for item in statuses
+        if item.free_disk_bytes is not None and item.free_disk_bytes < _FULL_DISK_FREE_BYTES
+    ]
     if len(statuses) < majority_count:
         remedy = (
             "Start the unreachable replicas, or renew their certificates if they expired. "
-            "A replica with a full disk starts only with free space."
+            "A replica with a full disk may need free space to start."
         )
     elif empty_count == len(replicas):
         remedy = "Every log is empty. Restore a backup, after `mirelay network reissue-keys`."
@@ -212,6 +218,8 @@ def find_ledger_stop(replicas: list[ReplicaHealth]) -> LedgerStop | None:
             "replica on another one with the same keys and address. If that is impossible, give "
             "it new ones with `mirelay network reissue-keys`."
         )
+    elif full_ids:
+        remedy = f"Free space on the disks of replicas {full_ids}. They then resume by themselves."
     elif not has_current_majority and any(replica.is_lagging for replica in replicas):
         remedy = f"A replica that is catching up counts toward no commit. {LAG_REMEDY}"
     else:

@@ -1,7 +1,7 @@
 """Keeps the applied state on disk, so that a start replays only the end of the log.
 
 The snapshot is only an accelerator: one that cannot be used is deleted, and the log is replayed
-(journal/state-snapshots.md).
+(journal/state-snapshots.md). While none can be created, the whole state stays in memory.
 """
 
 import logging
@@ -64,53 +64,59 @@ class StateSnapshots:
         self._unsaved_count = 0
         self._pending_write: _PendingWrite | None = None
         self._tables: list[StoredTable] = []
+        self._database: SnapshotDatabase | None = None
         try:
             prefix, self.restored_state = self._open_database()
         except (UnusableSnapshotError, OSError, msgspec.DecodeError) as error:
-            prefix, self.restored_state = self._replace_database(str(error))
+            prefix, self.restored_state = None, None
+            self._replace_database(str(error))
         try:
             self.log = SqliteLogStore(log_path, prefix, has_lost_writes)
         except BaseException:
-            self._database.close()
+            self._close_database()
             raise
         if prefix is not None and not self.log.has_prefix(prefix):
-            self._database.close()
-            _, self.restored_state = self._replace_database("it does not match the log")
-        if self.restored_state is not None:
+            self.restored_state = None
+            self._replace_database("it does not match the log")
+        if self._database is not None and self.restored_state is not None:
             self._tables = attach_tables(self._database, self.restored_state)
 
     def close(self) -> None:
-        self._database.close()
+        self._close_database()
         self.log.close()
 
     def record_entries(self, core: ReplicaCore, entries: Sequence[LedgerEntry]) -> None:
         """Call this after each step of `core`, with the entries that it applied."""
-        if self._database.fatal_error is not None:
-            raise self._database.fatal_error  # A request handler found it.
         self._unsaved_count += sum(1 + len(entry.commands) for entry in entries)
+        if self._database is None and self._unsaved_count >= SNAPSHOT_INTERVAL_COUNT:
+            self._create_database()
+        if (database := self._database) is None:
+            return
+        if database.fatal_error is not None:
+            raise database.fatal_error  # A request handler found it.
         if self._pending_write is None and self._unsaved_count >= SNAPSHOT_INTERVAL_COUNT:
-            self._pending_write = self._encode_changes(core.get_applied_state())
+            self._pending_write = self._encode_changes(database, core.get_applied_state())
             self._unsaved_count = 0
         if (write := self._pending_write) and self._unsaved_count >= write.retry_threshold:
-            self._attempt_write(write)
+            self._attempt_write(database, write)
         for table in self._tables:
             table.trim_cache()
 
-    def _encode_changes(self, state: AppliedState) -> _PendingWrite:
-        self._tables = self._tables or attach_tables(self._database, state)
+    def _encode_changes(self, database: SnapshotDatabase, state: AppliedState) -> _PendingWrite:
+        self._tables = self._tables or attach_tables(database, state)
         write = _PendingWrite(state.ledger_state.index, encode_root(state), {})
         for table in self._tables:
             write.values |= table.encode_changes()
         return write
 
-    def _attempt_write(self, write: _PendingWrite) -> None:
+    def _attempt_write(self, database: SnapshotDatabase, write: _PendingWrite) -> None:
         # Until the log on this disk records their commit, it may lack or lose the entries.
         if (prefix := self.log.find_committed_prefix(write.index)) is None:
             return
         root: _Root = (self._schema_hash, prefix, write.encoded_root)
         write.values[_ROOT_KEY] = msgspec.msgpack.encode(root)
         try:
-            self._database.write_values(write.values)
+            database.write_values(write.values)
         except OSError as error:
             _logger.warning("The state snapshot will be written again: %s", error)
             write.retry_threshold = self._unsaved_count + SNAPSHOT_INTERVAL_COUNT
@@ -129,10 +135,25 @@ class StateSnapshots:
                 raise UnusableSnapshotError("it is from another release")
             return prefix, decode_root(encoded_root)
         except BaseException:
-            self._database.close()
+            self._close_database()
             raise
 
-    def _replace_database(self, cause: str) -> tuple[VerifiedPrefix | None, AppliedState | None]:
+    def _replace_database(self, cause: str) -> None:
         _logger.warning("Replaying the log instead of using the state snapshot: %s", cause)
+        self._close_database()
         remove_snapshot(self._path)
-        return self._open_database()
+        self._create_database()
+
+    def _create_database(self) -> None:
+        """After a failure, `record_entries` repeats this with the next due snapshot."""
+        try:
+            self._database = SnapshotDatabase(self._path)
+        except OSError as error:
+            _logger.warning("Continuing without a state snapshot: %s", error)
+            remove_snapshot(self._path)
+            self._unsaved_count = 0
+
+    def _close_database(self) -> None:
+        if self._database is not None:
+            self._database.close()
+            self._database = None
