@@ -9,10 +9,14 @@ A funding, redemption, withdrawal, bond, audit, forfeit, dismissal or change of 
 
 **Result.** The tests of 0.3.0's ledger wrote 491 ledgers with 38,400 entries of rules 2 and 3, with every kind of settlement. The check refused three, which those tests had forged.
 
-**What remains.** The size of a reward comes from the audit's event, and that of a fee from the turn's. A replica can thus still change a reward within `max_reward`, or charge an abandoned turn a fee within its deposit, which goes to the forfeited pool.
-It can also forge the ticket for such a turn. Recomputing these needs the old pay scale, deadlines and refusal rates, with state that no longer exists. Freezing the old rules (1,289 lines without their state) was not built,
-because the earlier release still verifies its own entries, and the command says so.
+**Rewards.** The first fix read each reward from its audit's event. `ledger/retired_pay.py` now has the two retired pay scales, and the one table that the current state lacks: the last 32 paid scores of each calibration.
+The same check had accepted parameters and calibrations that differed from the operator's signed ones, which also changed rewards. A fee must be within the turn's `expiry_fee`.
+
+In 18 random ledgers that 0.3.0 wrote, with both rules, all 12,308 rewards matched, and a small change of any of five constants was refused. The 7,252 histories of 0.3.0's ledger tests gave the same results as without these checks.
+
+**What remains.** A replica can still change the fee of an abandoned turn within `expiry_fee`, which goes to the forfeited pool, and forge the ticket for such a turn. Recomputing it needs the old roles, deadlines and refusal rates, with state that no longer exists.
+That was not built: under its own rules, a leader could charge a holder as much by dropping its submission until the deadline. The earlier release still verifies its own entries, and the command says so.
 
 **Cost.** Each retired entry is applied twice during a verification. Replicas do not run the check.
 
-**Tests.** `tests/releases/test_forged_entries.py`. Its last test is expected to fail.
+**Tests.** `tests/releases/test_forged_entries.py`. Its last case is expected to fail. `create_scored_ledger.py` writes the random ledgers.

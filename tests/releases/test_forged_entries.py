@@ -1,26 +1,31 @@
 """`ledger verify` decides no retired entry again, but recomputes its transfers."""
 
 import json
+import lzma
+from pathlib import Path
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from mirelay.ledger.machine import Ledger
 from mirelay.ledger.rules.review import close_challenge
 from mirelay.ledger.rules.settlement import close_turn
 from mirelay.ledger.verification import LedgerVerificationError, verify_ledger
 from mirelay.operator.configuration.layout import SIGNING_KEY_FILE, NetworkLayout
-from mirelay.protocol.commands import ReportAudit
+from mirelay.protocol.commands import ChangeParameters, ChangeRecipe, ReportAudit
 from mirelay.protocol.entries import HeadStatement
 from mirelay.protocol.events import (
     ChallengeOpened,
     CreditsWithdrawn,
     MemberReplaced,
+    ParametersChanged,
+    RecipeChanged,
     RequestApplied,
     Transfer,
     TurnAudited,
 )
-from mirelay.protocol.network import Member, Role
+from mirelay.protocol.network import Member, RecipeRecord, Role
 from mirelay.protocol.records import Audit, Challenge, Outcome
 from mirelay.protocol.signing import Purpose
 from mirelay.storage.keys import load_key
@@ -41,7 +46,7 @@ class Forger:
         self._key, ledger = load_key(config.signing_key_file), Ledger(self._entries[0])
         for entry in self._entries[1:]:
             ledger.apply_entry(entry)
-        self._state = ledger.state
+        self.state = ledger.state
         self.challenge = next(iter(ledger.state.open_challenges.values()))
         turn_ids = json.loads((directory / "expected.json").read_text())["turn_ids"]
         self.turns = {name: ledger.state.turns[turn_id] for name, turn_id in turn_ids.items()}
@@ -50,7 +55,7 @@ class Forger:
         return self.create_closure(name, Outcome.PAID, reward=self.turns[name].reward or 100)
 
     def create_closure(self, name, outcome, **amounts):
-        return close_turn(self._state, self.turns[name], outcome, "checks_passed", (), **amounts)
+        return close_turn(self.state, self.turns[name], outcome, "checks_passed", (), **amounts)
 
     def find_applied_request(self, request_type):
         """Return the events from its `RequestApplied` on, and the commands."""
@@ -63,10 +68,14 @@ class Forger:
 
     def sign_as_validator(self, request):
         path = self._layout.get_node_directory(Role.VALIDATOR, 0) / SIGNING_KEY_FILE
-        return load_key(path).sign(self._state.network_id, Purpose.REQUEST, request)
+        return load_key(path).sign(self.state.network_id, Purpose.REQUEST, request)
+
+    def sign_as_operator(self, request):
+        key = load_key(self._layout.operator_directory / SIGNING_KEY_FILE)
+        return key.sign(self.state.network_id, Purpose.REQUEST, request)
 
     def verify_entry(self, time_ms, events, commands=()):
-        last, head = self._entries[-1], self._state.head
+        last, head = self._entries[-1], self.state.head
         entry = forge_entry(
             last,
             index=last.index + 1,
@@ -76,7 +85,7 @@ class Forger:
             events=msgspec.to_builtins(events),
         )
         statement = HeadStatement(entry.index, entry.hash, time_ms, head.version, head.weights_hash)
-        signed_head = self._key.sign(self._state.network_id, Purpose.HEAD, statement)
+        signed_head = self._key.sign(self.state.network_id, Purpose.HEAD, statement)
         line = msgspec.json.encode({**entry.to_stored_entry(), "signed_head": signed_head})
         return verify_ledger([*(item.encode_json() for item in self._entries), line])
 
@@ -159,12 +168,56 @@ def test_request_that_a_replica_applies_again_fails(forger, request_type):
         forger.verify_entry(LATE_TIME_MS, *forger.find_applied_request(request_type))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="F1721: the retired pay scale is gone"
-)
 def test_full_reward_for_a_signed_score_of_0_fails(forger):
     turn_id = forger.turns["awaiting_audit"].turn_id
     message = forger.sign_as_validator(ReportAudit(turn_id, "0" * 64, 0))
     events = [RequestApplied(message.compute_id()), TurnAudited(turn_id, Audit(0, 100, 0))]
-    with pytest.raises(LedgerVerificationError):
+    with pytest.raises(LedgerVerificationError, match="expected reward=0"):
         forger.verify_entry(LATE_TIME_MS, events, [message])
+
+
+def test_rewards_that_the_retired_rules_decided_verify():
+    path = Path(__file__).parent / "archives" / "scored-ledger.jsonl.xz"
+    summary = verify_ledger(lzma.decompress(path.read_bytes()).splitlines())
+    assert (summary.rules_version, summary.version >= 96) == (3, True)
+
+
+@pytest.mark.parametrize("name", ["parameters", "calibration"])
+def test_terms_that_differ_from_the_signed_ones_fail(forger, name):
+    """A higher `max_reward` raises every reward, and another calibration resets their scale."""
+    state = forger.state
+    if name == "parameters":
+        revision, signed = state.parameters_revision + 1, state.parameters
+        request_type, event_type = ChangeParameters, ParametersChanged
+        forged = replace(signed, max_reward=signed.max_reward + 1)
+    else:
+        revision, signed = state.recipe_revision + 1, RecipeRecord("{}", "{}")
+        request_type, event_type = ChangeRecipe, RecipeChanged
+        forged = RecipeRecord("{}", "[]")
+    message = forger.sign_as_operator(request_type(revision, signed, ""))
+    applied = RequestApplied(message.compute_id())
+    forger.verify_entry(LATE_TIME_MS, [applied, event_type(revision, signed, "")], [message])
+    with pytest.raises(LedgerVerificationError, match="without a new signed request"):
+        forger.verify_entry(LATE_TIME_MS, [applied, event_type(revision, forged, "")], [message])
+
+
+@pytest.mark.parametrize(
+    "fee",
+    [
+        101,  # `expiry_fee` is 100.
+        pytest.param(
+            100,
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="F1721: only its limit is checked"
+            ),
+        ),
+    ],
+)
+def test_forged_fee_of_a_successor_fails(forger, fee):
+    """Its own release charges a successor only `withdrawal_fee`, which is 10."""
+    forger.verify_entry(
+        LATE_TIME_MS, forger.create_closure("successor", Outcome.ABANDONED, forfeited=10)
+    )
+    events = forger.create_closure("successor", Outcome.ABANDONED, forfeited=fee)
+    with pytest.raises(LedgerVerificationError, match="against its other events"):
+        forger.verify_entry(LATE_TIME_MS, events)

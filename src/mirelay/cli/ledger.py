@@ -69,6 +69,6 @@ def verify_entries(file: BinaryIO, as_json: bool) -> None:
     if count := summary.retired_entry_count:
         text += (
             f"\n{count} entries have retired rules. Only their own release can recompute the "
-            "size of their rewards and fees."
+            "size of their fees."
         )
     print_result(summary, as_json, text)

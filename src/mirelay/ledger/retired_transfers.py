@@ -1,7 +1,7 @@
 """Recomputes the transfers in an entry of retired rules (journal/bugs/F1721-retired-transfers.md).
 
 Each transfer must follow from an event, and each such event from a signed request where the rules
-needed one. The sizes of rewards and fees are read from their events.
+needed one. Rewards are recomputed. A fee is read from its event, and must be within its limit.
 """
 
 from collections import Counter
@@ -12,6 +12,7 @@ import msgspec
 from mirelay.ledger import books
 from mirelay.ledger.decisions import decide_command
 from mirelay.ledger.machine import Ledger
+from mirelay.ledger.retired_pay import RetiredPay
 from mirelay.ledger.rules.assignment import create_assignment
 from mirelay.ledger.rules.review import close_challenge, create_award
 from mirelay.ledger.rules.settlement import close_turn
@@ -33,11 +34,11 @@ _RECOMPUTED_EVENTS = (
 )
 
 
-def check_retired_transfers(ledger: Ledger, entry: LedgerEntry) -> None:
+def check_retired_transfers(ledger: Ledger, entry: LedgerEntry, pay: RetiredPay) -> None:
     """Raise `LedgerInvariantError` for a forged `entry`, which follows the last one of `ledger`."""
     state, expected = ledger.fork().state, list[Event]()
     state.index, state.time_ms = entry.index, entry.time_ms
-    checker = _EventChecker(state, entry)
+    checker = _EventChecker(state, entry, pay)
     for event in entry.events:
         expected += checker.list_consequences(event)
         state.apply_event(event)
@@ -57,8 +58,9 @@ def _describe_event(event: Event) -> str | None:
 
 
 class _EventChecker:
-    def __init__(self, state: LedgerState, entry: LedgerEntry) -> None:
+    def __init__(self, state: LedgerState, entry: LedgerEntry, pay: RetiredPay) -> None:
         self._state = state
+        self._pay = pay
         self._messages = {
             item.compute_id(): item for item in entry.commands if isinstance(item, SignedMessage)
         }
@@ -79,11 +81,27 @@ class _EventChecker:
                     return decide_command(state, message)
             case events.ParametersChanged(revision):
                 self._require_request(event, state.genesis.operator_key, revision=revision)
+                stored = self._pay.stored_parameters[len(state.parameter_history)]
+                signed = self._fields.get("parameters")
+                if not signed or any(stored.get(key, item) != item for key, item in signed.items()):
+                    raise self._create_error(event)
+            case events.RecipeChanged(revision):  # Another calibration resets the scale of pay.
+                self._require_request(event, state.genesis.operator_key, revision=revision)
+                signed_calibration = self._fields.get("record", {}).get("calibration_json")
+                if signed_calibration != event.record.calibration_json:
+                    raise self._create_error(event)
             case events.TurnAssigned():
                 return create_assignment(state, event.account_id)
             case events.TurnAudited(turn_id, audit):
                 fields = {"turn_id": turn_id, "score_micros": audit.score_micros}
                 self._require_request(event, Role.VALIDATOR, type="report_audit", **fields)
+                reward = self._pay.compute_reward(
+                    state, state.get_turn(turn_id), audit.score_micros or 0
+                )
+                if audit.reward != reward:
+                    raise books.LedgerInvariantError(
+                        f"Entry {state.index} has {event}, expected reward={reward}."
+                    )
             case events.TurnClosed():
                 return self._close_turn(event)
             case events.FeeRefunded(turn_id=turn_id, amount=amount):
@@ -112,7 +130,9 @@ class _EventChecker:
             self._require_finding(event, turn_id=turn.turn_id)
             forfeited = turn.deposit
         elif event.outcome is Outcome.ABANDONED:
-            forfeited = event.forfeited
+            forfeited = min(event.forfeited, self._pay.get_max_fee(turn))
+        elif event.outcome is Outcome.PAID:
+            self._pay.record_payment(self._state, turn)
         reward = turn.reward or 0 if event.outcome is Outcome.PAID else 0
         causes = event.outcome, event.reason_code, event.reasons
         return close_turn(self._state, turn, *causes, forfeited=forfeited, reward=reward)

@@ -9,6 +9,7 @@ import msgspec
 from mirelay.format1.replay import Replay
 from mirelay.ledger.books import LedgerInvariantError
 from mirelay.ledger.machine import Ledger
+from mirelay.ledger.retired_pay import RetiredPay
 from mirelay.ledger.retired_transfers import check_retired_transfers
 from mirelay.protocol.api import Books
 from mirelay.protocol.commands import REQUEST_DECODER, CreateNetwork, ReplaceMember, Request
@@ -91,7 +92,7 @@ class _SignatureBatch:
 def verify_ledger(lines: Iterable[bytes]) -> VerificationSummary:
     """Check every hash and signature, and decide every entry again."""
     ledger: Ledger | None = None
-    format1_replay, retired_count = Replay(), 0
+    format1_replay, retired_pay, retired_count = Replay(), RetiredPay(), 0
     is_signed, signatures = False, _SignatureBatch()
     for line_number, raw_line in enumerate(lines, start=1):
         if not (line := raw_line.removeprefix(codecs.BOM_UTF8).strip()):
@@ -102,6 +103,8 @@ def verify_ledger(lines: Iterable[bytes]) -> VerificationSummary:
             require_unambiguous_json(line, allows_large_integers=True)
             entry = decode_entry(stored_entry)
             _check_index(ledger, entry)
+            if entry.rules_version < MIN_RULES_VERSION:
+                retired_pay.record_parameters(entry)
             if (ledger.state.rules_version if ledger else entry.rules_version) == 1:
                 _check_format_1(format1_replay, entry)
             elif ledger is not None:
@@ -109,7 +112,7 @@ def verify_ledger(lines: Iterable[bytes]) -> VerificationSummary:
                     retired_count += 1
                     _require_signed_replacements(ledger, entry)
                     if entry.rules_version < MIN_RULES_VERSION:  # The upgrade is decided again.
-                        check_retired_transfers(ledger, entry)
+                        check_retired_transfers(ledger, entry, retired_pay)
                 signatures.add_entry(line_number, ledger.state.network_id, entry)
             ledger = _apply_entry(ledger, entry)
             if is_signed := "signed_head" in stored_entry:
