@@ -12,3 +12,6 @@ never got it.
 **Cost.** None.
 
 **Test.** Two cases of `operator/test_payout_files.py::test_ambiguous_or_altered_file_is_refused`.
+
+**That fix was incomplete.** A second independent, model-run test found that it compared rows by their position, which the files of 0.4.0 and earlier lack. A backup from
+`sed -i.bak` thus still withheld a payment. Rows are now also compared by batch and `payment_id`: `test_unpaid_row_of_an_earlier_format_contradicts_its_unedited_copy`.

@@ -5,10 +5,15 @@
 **Symptom.** An operator moved `log.sqlite.damaged-1` back, but not its `-wal` file, which the message did not name. The next start advised moving
 that file to `log.sqlite`. All 13 entries were then gone.
 
-**Cause.** The message named the first file that was set aside, and always the same target.
+**Cause.** A start set the log aside at any repeated read error, so the operator had to move files over the log.
 
-**Fix.** It names both files of the first salvage, each with its own target, also if the salvaged log is empty.
+**What failed.** The first fix named both files of the first salvage, each with its own target. A second independent test let a supervisor restart the
+replica into another read error, which set the salvaged log aside as `damaged-2`. After the first move, the message advised moving that one over the
+intact log.
 
-**Cost.** None.
+**Fix.** A single replica salvages its log only with `--accept-data-loss`. Otherwise it refuses and leaves the files in place, so a read error that
+has ended needs only another start. The printed moves are deleted, and so is their test.
 
-**Test.** `replica/test_disk_trust.py::test_remedy_moves_each_file_to_its_own_name`.
+**Cost.** None. A log that 0.4.0 has set aside can still be moved back by hand.
+
+**Test.** `end_to_end/test_backup.py::test_single_replica_resumes_after_repeated_read_errors`

@@ -6,7 +6,7 @@
 
 **Cause.** That file records a salvage until the replica has recovered, and says nothing of which log is in its place.
 
-**Fix.** If the log verifies and has the write that the counter names, nothing is lost, so the start removes the file. No counter accepts a salvaged log. The refusal names that remedy.
+**Fix.** If the log verifies and has the write that the counter names, nothing is lost, so the start removes the file. No counter accepts a salvaged log. Since [F1926](F1926-remedy-overwrites-only-log.md), only 0.4.0 sets such a log aside unasked.
 
 **Cost.** None.
 

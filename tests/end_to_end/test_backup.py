@@ -1,6 +1,7 @@
 """Backups of running replicas, disaster recovery, and the only copy of a single replica."""
 
 import asyncio
+import itertools
 import shutil
 import sqlite3
 from contextlib import closing
@@ -9,6 +10,8 @@ import pytest
 
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
+from mirelay.consensus import log_format
+from mirelay.consensus.errors import LogReadError
 from mirelay.consensus.log_files import checkpoint_log
 from mirelay.consensus.log_format import open_connection, read_state
 from mirelay.operator.monitoring.health import fetch_network_health
@@ -104,6 +107,30 @@ async def require_refusal(config, message):
     for _ in range(2):  # The first refusal must not erase the evidence.
         with pytest.raises(DataLossError, match=message):
             await run_replica(config)
+
+
+@pytest.mark.parametrize("readable_count", [0, 1])
+async def test_single_replica_resumes_after_repeated_read_errors(
+    start_network, monkeypatch, readable_count
+):
+    """F1926: no start moves its log, so the operator has no file to move back."""
+    network, read_entries = await start_network(1), log_format.read_entries
+    await network.pay_turn(holder := await network.add_contributor())
+    await asyncio.gather(holder.stop_polling(), network.validator.stop_polling())
+    last_index = (await network.audit_ledger())[-1].index
+    network.cluster.kill_node(Role.REPLICA, 0)
+
+    def fail_to_read(*arguments):
+        yield from itertools.islice(read_entries(*arguments), readable_count * (arguments[1] == 1))
+        raise LogReadError("disk I/O error")
+
+    monkeypatch.setattr(log_format, "read_entries", fail_to_read)
+    config = load_config(get_config_path(network, 0), ReplicaConfig)
+    await require_refusal(config, f"start again once it has ended.*after index {readable_count} ")
+    monkeypatch.undo()
+    network.cluster.start_node(Role.REPLICA, 0)
+    await network.cluster.wait_until_serving()
+    assert (await network.audit_ledger())[-1].index >= last_index
 
 
 async def test_single_replica_resumes_after_a_loss_only_on_request(start_network, tmp_path):

@@ -118,6 +118,15 @@ def test_unpaid_row_does_not_use_up_its_payment_id(tmp_path):
     assert load_texts(tmp_path, TEXT.replace(",77,", ",Unpaid ,")) == [UNPAID, PAYMENTS[0]]
 
 
+@pytest.mark.parametrize("version", [1, 2])
+def test_unpaid_row_of_an_earlier_format_contradicts_its_unedited_copy(tmp_path, version):
+    """F1924: such a row has no position."""
+    checksum = "sum-1ed8bbc387ff1d12" * (version - 1)
+    text = HEADER.replace("row,", "") + f"{version},1,pay-02,{'c' * 64},77,'payee,',{checksum}"
+    with pytest.raises(PayoutError, match="of batch 1 is listed twice"):
+        load_texts(tmp_path, text, text.replace(",77,", ",unpaid,"))
+
+
 def test_format_2_has_only_the_paid_rows(tmp_path):
     row = f"2,1,pay-02,{'c' * 64},77,'payee,',sum-1ed8bbc387ff1d12"
     assert load_texts(tmp_path, HEADER.replace("row,", "") + row) == [

@@ -1,6 +1,5 @@
 """What a start concludes from a log that has lost entries, in this process and in later ones."""
 
-import re
 from contextlib import closing
 from types import SimpleNamespace
 
@@ -97,7 +96,7 @@ def test_single_replica_resumes_only_from_its_intact_original(log_path, counter,
     corrupt_entry(log_path, 41)
     with (
         closing(SqliteLogStore(log_path)) as log,
-        pytest.raises(trust.DataLossError, match="back to"),
+        pytest.raises(trust.DataLossError, match="was salvaged from"),
     ):
         trust.check_only_copy(directory, log, counter)
     log_path.with_name("log.sqlite.damaged-1").unlink()
@@ -110,26 +109,3 @@ def test_single_replica_resumes_only_from_its_intact_original(log_path, counter,
         else:
             with pytest.raises(trust.DataLossError):
                 trust.check_only_copy(directory, log, counter)
-
-
-@pytest.mark.parametrize(
-    ("suffixes", "expected_moves"),
-    [
-        (["1", "1-wal"], [("1", ""), ("1-wal", "-wal")]),
-        (["1-wal"], [("1-wal", "-wal")]),
-        (["1", "2", "2-wal"], [("1", "")]),
-    ],
-)
-@pytest.mark.parametrize("is_empty", [False, True])
-def test_remedy_moves_each_file_to_its_own_name(
-    log_path, counter, suffixes, expected_moves, is_empty
-):
-    """F1926: the write-ahead log was to replace the only intact database."""
-    if is_empty:
-        log_path.unlink()
-    for suffix in suffixes:
-        log_path.with_name(f"log.sqlite.damaged-{suffix}").touch()
-    with closing(SqliteLogStore(log_path)) as log, pytest.raises(trust.DataLossError) as error:
-        trust.check_only_copy(DataDirectory(log_path.parent), log, counter)
-    pattern = r"damaged-(\S+) back to log\.sqlite(-wal)?"
-    assert re.findall(pattern, str(error.value)) == expected_moves

@@ -205,6 +205,11 @@ def _read_valid_prefix(path: Path) -> Generator[Entry, None, None]:
                 next_index += 1
 
 
+def find_last_valid_position(path: Path) -> tuple[int, int]:
+    """Return the index and term of the last entry that a salvage would keep."""
+    return max(((entry.index, entry.term) for entry in _read_valid_prefix(path)), default=(0, 0))
+
+
 def _read_damaged_state(path: Path) -> tuple[HardState, LogLoss]:
     """Return defaults for whatever is unreadable."""
     hard_state, loss = HardState(), LogLoss()
@@ -236,8 +241,7 @@ def complete_salvage(path: Path) -> None:
 
 def salvage_database(path: Path) -> Path:
     """Replace `path` by its valid prefix, and return the new path of the damaged file."""
-    positions = ((entry.index, entry.term) for entry in _read_valid_prefix(path))
-    last_index, last_term = max(positions, default=(0, 0))
+    last_index, last_term = find_last_valid_position(path)
     stored_state, loss = _read_damaged_state(path)
     hard_state = create_salvaged_state(stored_state, last_index, last_term)
     with closing(_read_valid_prefix(path)) as entries:

@@ -43,6 +43,10 @@ _SPACE_ERROR_CODES = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_WRITE)
 _logger = logging.getLogger(__name__)
 
 
+class UnsalvagedLogError(LogCorruptionError):
+    """The log is damaged or unreadable, and may not be salvaged."""
+
+
 class VerifiedPrefix(msgspec.Struct, frozen=True):
     """Committed entries that an earlier process verified. The tail's checksum covers them all."""
 
@@ -56,7 +60,8 @@ class SqliteLogStore:
     Opening verifies the entries after `verified_prefix` if the log has that prefix, unless it
     `has_lost_writes`, and otherwise the whole log. A damaged file is renamed to
     `<path>.damaged-<n>`, its valid prefix is salvaged and `was_damaged` is True. No
-    `WriteCounter` accepts a salvaged log.
+    `WriteCounter` accepts a salvaged log. Without `allows_salvage`, the file stays in place, and
+    `UnsalvagedLogError` is raised.
 
     One thread may write while another reads entries that precede the write. They use separate
     connections in WAL mode, so a read never waits for an fsync. Open a path once per process.
@@ -67,6 +72,8 @@ class SqliteLogStore:
         path: Path,
         verified_prefix: VerifiedPrefix | None = None,
         has_lost_writes: Callable[[HardState], bool] = lambda hard_state: False,
+        *,
+        allows_salvage: bool = True,
     ) -> None:
         self.path = path
         self._has_lost_writes = has_lost_writes
@@ -84,6 +91,8 @@ class SqliteLogStore:
         try:
             retry_read(lambda: self._verify_database(verified_prefix))
         except LogCorruptionError as error:
+            if not allows_salvage:
+                raise UnsalvagedLogError(str(error)) from error
             damaged_path = salvage_database(path)
             _logger.error("log %s is damaged (%s); it is kept as %s", path, error, damaged_path)
             self.was_damaged = True

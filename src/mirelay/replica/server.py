@@ -13,6 +13,7 @@ import aiohttp
 from mirelay.consensus.errors import LogCorruptionError, LogWriteError
 from mirelay.consensus.log_files import remove_database
 from mirelay.consensus.log_loss import read_log_loss
+from mirelay.consensus.log_store import UnsalvagedLogError
 from mirelay.consensus.node import RaftConfig, RaftNode
 from mirelay.consensus.peers import PeerDirectory
 from mirelay.consensus.write_counter import WriteCounter
@@ -37,6 +38,7 @@ from mirelay.replica.disk.trust import (
     accept_data_loss,
     check_disk,
     check_only_copy,
+    create_unsalvaged_error,
     open_write_counter,
     record_log_replacement,
     remove_loss_after_recovery,
@@ -80,7 +82,13 @@ async def run_replica(config: ReplicaConfig, *, is_loss_accepted: bool = False) 
         counter = open_write_counter(config)
         if is_restored := directory.restore_marker_path.exists():
             counter.clear()  # `backup restore` cannot clear that of another user or machine.
-        state_snapshots = stack.enter_context(_open_state_snapshots(directory, counter))
+        allows_salvage = is_loss_accepted or len(config.replicas) > 1
+        try:
+            state_snapshots = stack.enter_context(
+                _open_state_snapshots(directory, counter, allows_salvage=allows_salvage)
+            )
+        except UnsalvagedLogError as error:
+            raise create_unsalvaged_error(directory, error) from error
         log = state_snapshots.log
         blobs = BlobStore(directory.blob_directory)
         if is_loss_accepted:
@@ -153,13 +161,16 @@ async def run_replica(config: ReplicaConfig, *, is_loss_accepted: bool = False) 
 
 @contextmanager
 def _open_state_snapshots(
-    directory: DataDirectory, counter: WriteCounter
+    directory: DataDirectory, counter: WriteCounter, *, allows_salvage: bool
 ) -> Iterator[StateSnapshots]:
     remove_database(directory.obsolete_snapshot_path)
     try:
         with closing(
             StateSnapshots(
-                directory.state_snapshot_path, directory.log_path, counter.has_lost_writes
+                directory.state_snapshot_path,
+                directory.log_path,
+                counter.has_lost_writes,
+                allows_salvage=allows_salvage,
             )
         ) as snapshots:
             yield snapshots

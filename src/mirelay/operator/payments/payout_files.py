@@ -43,6 +43,7 @@ class Payment(msgspec.Struct, frozen=True):
 class _Row(NamedTuple):
     batch: int
     position: tuple[int, int] | None  # Its number and its batch's row count, from format 3 on.
+    payment_id: str  # Empty in a row that the operator has added.
     payment: Payment | None  # None if its `amount` is "unpaid".
 
 
@@ -106,7 +107,7 @@ def load_payments(network_id: str, paths: Iterable[Path]) -> list[Payment]:
 def _require_every_row(rows: Iterable[_Row]) -> None:
     """A row that is absent by accident would be paid again."""
     numbers: dict[tuple[int, int], set[int]] = defaultdict(set)
-    for batch, position, _ in rows:
+    for batch, position, _, _ in rows:
         if position is not None:
             numbers[batch, position[1]].add(position[0])
     for (batch, row_count), present in numbers.items():
@@ -120,13 +121,15 @@ def _require_every_row(rows: Iterable[_Row]) -> None:
 
 def _require_consistent_rows(rows: Sequence[_Row]) -> None:
     """An unedited copy beside the corrected file would withhold the payment for good."""
-    unpaid_rows = {(row.batch, row.position) for row in rows if row.payment is None}
-    for batch, position, payment in rows:
-        if payment and position and (batch, position) in unpaid_rows:
+    unpaid_rows = [row for row in rows if row.payment is None]
+    positions = {(row.batch, row.position) for row in unpaid_rows if row.position}
+    payment_ids = {(row.batch, row.payment_id) for row in unpaid_rows}
+    for batch, position, payment_id, payment in rows:
+        if payment and ((batch, position) in positions or (batch, payment_id) in payment_ids):
             raise PayoutError(
-                f"Row {position[0]} of batch {batch} is listed twice: with amount=unpaid, and with "
-                f"amount={payment.amount}. Keep the one that says what was paid under "
-                f"payment_id={payment.payment_id}."
+                f"{f'Row {position[0]}' if position else 'A row'} of batch {batch} is listed "
+                f"twice: with amount=unpaid, and with amount={payment.amount}. Keep the one that "
+                f"says what was paid under payment_id={payment_id}."
             )
 
 
@@ -193,7 +196,8 @@ def _parse_rows(network_id: str, text: str) -> Iterator[_Row]:
 def _parse_row(network_id: str, cells: dict[str, str]) -> _Row:
     batch = _parse_integer("batch", cells["batch"])
     if cells["amount"].strip().lower() == "unpaid":  # Unlike 0, it does not use up `payment_id`.
-        return _Row(batch, _parse_position(cells["row"]) if cells.get("row") else None, None)
+        position = _parse_position(cells["row"]) if cells.get("row") else None
+        return _Row(batch, position, cells.get("payment_id", "").strip().lower(), None)
     amount = _parse_integer("amount", cells["amount"])
     payment_id, account_id = (cells[name].strip().lower() for name in ("payment_id", "account_id"))
     version = _parse_integer("format_version", cells["format_version"])
@@ -217,7 +221,7 @@ def _parse_row(network_id: str, cells: dict[str, str]) -> _Row:
     reference = unquote(cells["payout_reference"].removeprefix("'"))
     funding = dict(take_credits(vouchers, amount))  # `amount` is lower after a partial payment.
     payment = Payment(batch, payment_id, account_id, amount, reference, funding, version)
-    return _Row(batch, position, payment)
+    return _Row(batch, position, payment_id, payment)
 
 
 def _parse_position(text: str) -> tuple[int, int]:

@@ -57,6 +57,8 @@ class StateSnapshots:
         path: Path,
         log_path: Path,
         has_lost_writes: Callable[[HardState], bool] = lambda hard_state: False,
+        *,
+        allows_salvage: bool = True,
     ) -> None:
         self._path = path
         schema = f"{SNAPSHOT_FORMAT_VERSION} {describe_type(AppliedState)}"
@@ -71,7 +73,9 @@ class StateSnapshots:
             prefix, self.restored_state = None, None
             self._replace_database(str(error))
         try:
-            self.log = SqliteLogStore(log_path, prefix, has_lost_writes)
+            self.log = SqliteLogStore(
+                log_path, prefix, has_lost_writes, allows_salvage=allows_salvage
+            )
         except BaseException:
             self._close_database()
             raise

@@ -2,14 +2,13 @@
 
 import asyncio
 import logging
-from pathlib import Path
 
 from msgspec.structs import replace
 
 from mirelay.consensus.log import LogLoss, LogWrite
-from mirelay.consensus.log_files import list_damaged_logs
+from mirelay.consensus.log_files import find_last_valid_position, list_damaged_logs
 from mirelay.consensus.log_loss import read_log_loss, record_log_loss, remove_log_loss
-from mirelay.consensus.log_store import SqliteLogStore
+from mirelay.consensus.log_store import SqliteLogStore, UnsalvagedLogError
 from mirelay.consensus.messages import NO_PROCESS_NONCE, Entry, Rejoin
 from mirelay.consensus.node import RaftNode
 from mirelay.consensus.write_counter import WriteCounter, get_default_counter_path
@@ -91,7 +90,6 @@ def check_only_copy(directory: DataDirectory, log: SqliteLogStore, counter: Writ
             f"The log in {directory.root} is empty, and this is the only replica. Move that "
             "directory aside, and run `mirelay backup restore`."
             + "".join(f" The damaged or unreadable log is {path}." for path in damaged_paths[:1])
-            + _describe_reversal(damaged_paths)
         )
     if damaged_paths:
         cause = f"was salvaged from {damaged_paths[0]}"
@@ -105,24 +103,26 @@ def check_only_copy(directory: DataDirectory, log: SqliteLogStore, counter: Writ
     else:
         return
     raise DataLossError(
-        f"The log {cause}, and this is the only replica. Committed entries after index "
-        f"{last_index} may be lost. Move {directory.root} aside and run `mirelay backup "
-        "restore`, or start once with --accept-data-loss to continue from that index."
-        + _describe_reversal(damaged_paths)
+        f"The log {cause}, and this is the only replica. {_describe_loss(directory, last_index)}"
     )
 
 
-def _describe_reversal(damaged_paths: list[Path]) -> str:
-    """Return how to undo the first salvage, which set aside a database and its write-ahead log."""
-    if not damaged_paths:
-        return ""
-    first_name = damaged_paths[0].name.removesuffix("-wal")
-    moves = " and ".join(
-        f"{path} back to {path.stem}{path.name.removeprefix(first_name)}"
-        for path in damaged_paths
-        if path.name.removesuffix("-wal") == first_name
+def create_unsalvaged_error(directory: DataDirectory, error: UnsalvagedLogError) -> DataLossError:
+    """Only `--accept-data-loss` salvages the only log, because a read error can end."""
+    last_index, _ = find_last_valid_position(directory.log_path)
+    return DataLossError(
+        f"The log is damaged or unreadable ({error}), and this is the only replica. If the cause "
+        "is a read error, start again once it has ended. Otherwise the log must be restored or "
+        f"salvaged. {_describe_loss(directory, last_index)}"
     )
-    return f" If the cause was a read error that has ended, instead move {moves}."
+
+
+def _describe_loss(directory: DataDirectory, last_index: int) -> str:
+    acceptance = ", or start once with --accept-data-loss to continue from that index"
+    return (
+        f"Committed entries after index {last_index} may be lost. Move {directory.root} aside and "
+        f"run `mirelay backup restore`{acceptance if last_index else ''}."
+    )
 
 
 def accept_data_loss(log: SqliteLogStore, counter: WriteCounter) -> None:
