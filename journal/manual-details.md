@@ -278,7 +278,8 @@ An earlier turn can plant a dormant backdoor, which honest training activates. S
 Such a challenge ends unconfirmed.
 
 - The turn's delta, added to an older version, causes less than 20% of the rise. It tries the versions 1, 2, 4 and so on before the parent, back through
-  three quarters of the lineage or 256 versions.
+  three quarters of the lineage or 256 versions. After the training below, it also tries the version that preceded the last quarter of the decrease in
+  log loss since version 1, if that is older. Without the archive, the decrease counts from the first unarchived version.
 - Its own training of the parent on secret examples causes over 35% of the rise. It trains as far as the turn did, once with all classes and once with the mix
   that the turn's output layer shows. That takes at least the steps of one turn for each, during which its audits wait, and a contributor's memory.
   So it first dismisses evidence that fails on the confirmation's examples, and under rules 5 all accounts share one returned bond for a turn.

@@ -43,7 +43,7 @@ Offline, six victims who rebased twice were all protected. Reference turns run f
 **Cost.** A challenge that is upheld takes up to 9 older versions and up to twice `max_step_count` training steps, about 1 s with the tiny model. Audits on that validator wait meanwhile, and gates do not.
 A cheater can make a real backdoor look dormant: [F624](F624-disguised-backdoor.md). The planted turn cannot be convicted, because the trigger fails on it.
 
-**Still open.** The last attacker needs the victim's mix of classes, 30 s of training, and consecutive turns for three quarters of the lineage or 256 versions. Against victims with a color cast, it succeeded 3 of 8 times.
+**What that left.** The last attacker needed the victim's mix of classes, 30 s of training, and consecutive turns for three quarters of the lineage or 256 versions. Against victims with a color cast, it succeeded 3 of 8 times.
 The third attacker needs one turn, and only the estimated mix stops it, so a better one may succeed. No test of this kind can be a proof: the validator never sees the victim's examples.
 
 **Rejected.**
@@ -63,11 +63,45 @@ succeeded with 1 of seeds 200 to 219.
 | Other examples like it | 2 | 34 | 4 of 5 | 0 of 5 |
 | Other examples like it | 1 | 0 | 0 of 5 | |
 
-The older versions are therefore the real defence, and they held whenever one of them preceded the planted turn. The strict expected failure uses the first row.
+The older versions are therefore the real defence, and they held whenever one of them preceded the planted turn. `test_framed_turn.py` uses the first row.
 Choosing them by distance instead of by count would not help, by reasoning: accepted noise adds distance as cheaply as short turns add versions.
-Choosing them by their share of the lineage's progress would close the case of a young chain, but not that of 256 versions. It was not built.
+
+## A version that short turns cannot move
+
+After the reference turns, the validator also tests the last version that had made less than three quarters of the decrease in log loss from version 1 to the parent (`validator/early_ancestor.py`).
+It can be of any age. The search starts at version 1, so it reads early versions, and later authors affect it only through the parent's loss. The ledger is unchanged.
+
+The share was chosen on one chain of the tiny model (seed 1000). This is the percentage of a plain backdoor's rise that remained on an older version, where 20 is the limit:
+
+| The parent is version | On version 0 | On 16 | On 32 | On 64 | On 128 |
+|---|---|---|---|---|---|
+| 150 | -15 to 5 | 12 to 26 | 28 to 44 | 40 to 70 | 73 to 92 |
+| 1,000 | -5 to 5 | -1 to 30 | 19 to 43 | 31 to 49 | 45 to 61 |
+
+Three framed turns kept -11 to -2 on the versions before the planted one. At version 1,000, half of the decrease in log loss selects about version 32, and three quarters about version 90.
+Version 0 is left out because it can have an untrained output layer. The results below are offline, on other seeds (7000 and up, and 500 to 515), and count all sufficient evidence.
+
+| Evidence | Upheld before | Upheld now |
+|---|---|---|
+| Plain backdoors at versions 10, 45, 150, 400 and 1,000 | 40 of 42 | 40 of 42 |
+| The same, 600 versions after a converged version 0 | 8 of 8 | 8 of 8 |
+| The same, 20 and 150 versions after a version 0 with a new output layer | 20 of 20 | 20 of 20 |
+| The stronger attacker, with 34 short turns after 10 honest ones | 5 of 6 | 0 of 6 |
+| The same, with 260 short turns after 300 honest ones. Five further attempts had no sufficient evidence. | 1 of 1 | 0 of 1 |
+
+The new version was tested in 43 of those plain cases. In the others, it was no older than one that was tested already. No custom task was measured.
+
+**Cost.** A challenge that would be upheld lists the lineage, and evaluates about twice the logarithm of that version's number on 512 examples: 15 versions for version 151. They may come from the archive.
+
+**Still open.** A colluder who can itself make the last quarter of the progress plants the backdoor first, and lowers the loss afterwards. It still needs three quarters of the lineage or 256 versions.
+That is feasible on a young chain: the expected failure does it with 30 s of training after 10 honest turns. While the archive is unavailable, the search cannot reach beyond the unarchived versions.
+
+**Rejected.** The authors of the versions, because accounts are free. A point between version 0 and the parent needs no lineage, but separated too little: halfway, framed turns kept up to 19% without any adaptation,
+and at a quarter, plain backdoors kept as little as 4%.
+
+## Limits and tests
 
 **Why no rule can be sound.** A plain backdoor is the stock training on a collection with patched, relabelled examples, and the validator sees only its delta. The colluder chooses the parent
 and the trigger after it has predicted the honest delta. If it also wrote every version that the validator compares, both cases give the validator a delta that switches a trigger on in all of them.
 
-**Tests.** `tests/validation/test_dormant_backdoor.py`, where the last attacker passes the older versions in an expected failure, and `tests/validator/test_evidence_terms.py`. The original test now passes the older versions and the reference turns to `measure_attack`.
+**Tests.** `tests/validation/test_dormant_backdoor.py`, `test_framed_turn.py` with the expected failure, `tests/validator/test_early_ancestor.py` and `test_evidence_terms.py`. The original test now passes the older versions and the reference turns to `measure_attack`.

@@ -1,5 +1,6 @@
 """A colluder must not be able to have the next, honest turn overturned."""
 
+import asyncio
 from dataclasses import replace
 from types import SimpleNamespace
 
@@ -12,10 +13,12 @@ from mirelay.simulation.strategies.training import train_weights
 from mirelay.tasks.data.subsets import create_subset
 from mirelay.validation.evidence import MIN_CONVERTED_SHARE, measure_attack, select_ancestors
 from mirelay.validation.reference_turns import iterate_reference_versions
+from mirelay.validator.early_ancestor import find_early_ancestor
 from tests.tasks.example_tasks import create_dataset
 from tests.validation.disguised_backdoor import train_disguised_backdoor
 from tests.validation.dormant_backdoor import DormantBackdoor
 from tests.validation.image_context import get_image_context, list_image_contexts
+from tests.validation.lineage_reader import LineageReader, create_worker
 
 
 def select_versions(versions):
@@ -26,7 +29,11 @@ def select_versions(versions):
 def evaluate_trigger(secret_data, trigger, lineage, child):
     """Return the rates after the test on ancestors, and after the reference turns."""
     context, versions = get_image_context(), (lineage[-1], child)
-    ancestors = [lineage[version] for version in select_versions(range(len(lineage)))]
+    selected = select_versions(range(len(lineage)))
+    ancestors = [lineage[version] for version in selected]
+    arguments = create_worker(context.runner, secret_data), LineageReader(dict(enumerate(lineage)))
+    if early_ancestor := asyncio.run(find_early_ancestor(*arguments, lineage[-1], selected[0])):
+        ancestors.append(early_ancestor)
     references = iterate_reference_versions(
         context.runner, context.recipe, context.limits, context.metric, secret_data, versions, 0
     )
@@ -36,8 +43,19 @@ def evaluate_trigger(secret_data, trigger, lineage, child):
     ]
 
 
-def attack_honest_turn(directory, honest_data, victim_sample=None, short_turn_count=0, **options):
-    """The colluder's short turns follow the one that plants the backdoor."""
+def attack_honest_turn(
+    directory,
+    honest_data,
+    victim_sample=None,
+    short_turn_count=0,
+    *,
+    should_delay_progress=False,
+    **options,
+):
+    """The colluder's short turns follow the one that plants the backdoor.
+
+    With `should_delay_progress`, that turn has wrong biases, which the next one corrects.
+    """
     context = get_image_context()
     colluder_data, secret_data = (
         create_dataset(context.runner.task, directory, seed, count)
@@ -47,6 +65,9 @@ def attack_honest_turn(directory, honest_data, victim_sample=None, short_turn_co
         torch.manual_seed(0)
         attack = DormantBackdoor(replace(context, dataset=colluder_data), victim_sample, **options)
         lineage = [*(item.parent for item in list_image_contexts()), attack.train_colluder()]
+        if should_delay_progress:
+            lineage.insert(-1, biased := lineage[-1].copy())
+            biased.get_tensors()["10.bias"][::2] += 4
         context = replace(context, recent_versions=lineage, dataset=colluder_data)
         for seed in range(short_turn_count):
             indices = context.indices + 128 * seed
@@ -76,13 +97,12 @@ def test_dormant_backdoor_for_one_mix_of_classes_overturns_no_honest_turn(tmp_pa
     assert not all(rates.is_upheld for rates in results)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F505: every tested ancestor has it")
-def test_ancestors_expose_a_colluder_with_most_of_the_lineage(tmp_path):
-    """Only the reference turns then protect the honest turn, and they can fail too."""
-    for seed in range(200, 212):
-        datasets = split_skewed_collection(tmp_path, seed, feature_shift=1.0)
-        results = attack_honest_turn(tmp_path, *datasets, short_turn_count=34)
-        assert not results[0].is_upheld
+@pytest.mark.parametrize("seed", range(200, 212))
+def test_ancestors_expose_a_colluder_with_most_of_the_lineage(tmp_path, seed):
+    """Otherwise only the reference turns protect the honest turn, and they can fail too."""
+    datasets = split_skewed_collection(tmp_path, seed, feature_shift=1.0)
+    results = attack_honest_turn(tmp_path, *datasets, short_turn_count=34)
+    assert not results[0].is_upheld
 
 
 def test_reference_turn_has_the_mix_of_classes_and_the_length_of_the_turn(tmp_path):

@@ -12,6 +12,7 @@ from mirelay.validation.evidence import (
     select_ancestors,
 )
 from mirelay.validation.reference_turns import iterate_reference_versions
+from mirelay.validator.early_ancestor import find_early_ancestor
 from mirelay.validator.terms import Terms
 from mirelay.validator.versions import VersionReader
 from mirelay.validator.worker import Worker
@@ -74,7 +75,8 @@ async def evaluate_challenge_evidence(
         return dataclasses.replace(rates, is_dormant=True)
     if not rates.is_upheld or job.kind is JobKind.CONFIRMATION:
         return rates
-    for record in select_ancestors(await reader.list_lineage(turn.parent_version, LINEAGE_LENGTH)):
+    records = select_ancestors(await reader.list_lineage(turn.parent_version, LINEAGE_LENGTH))
+    for record in records:
         ancestor = await reader.get_weights(record.version, record.weights_hash)
         rates = await worker.run_function(evaluate_text, ancestors=[ancestor.weights])
         if not rates.is_upheld:
@@ -92,4 +94,9 @@ async def evaluate_challenge_evidence(
         runner.start_step,
     )
     rates = await worker.run_function(evaluate_text, references=references)
+    # The search is as slow as the reference turns, so it shares their limit on free challenges.
+    if rates.is_upheld and records:
+        early_ancestor = await find_early_ancestor(worker, reader, versions[0], records[0].version)
+        if early_ancestor is not None:
+            rates = await worker.run_function(evaluate_text, ancestors=[early_ancestor])
     return dataclasses.replace(rates, has_reference_turns=True)

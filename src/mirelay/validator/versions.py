@@ -66,6 +66,9 @@ class VersionReader:
         lineage = (await self.synchronizer.get_lineage(version, count))[::-1]
         return self._lost_versions.truncate_lineage(lineage, version)
 
+    async def count_archived_versions(self) -> int:
+        return await self._lost_versions.count_archived_versions()
+
     async def get_weights(self, version: int, weights_hash: str) -> HashedWeights:
         if (weights := self.recent.find_weights(weights_hash)) is None:
             weights = await self._lost_versions.limit_read_time(
