@@ -38,6 +38,8 @@ from mirelay.protocol.records import (
 )
 from mirelay.protocol.steering import Steering
 
+STEERING_BLOCK_SIZE = 256
+
 
 class LedgerState(Struct, kw_only=True):
     """State snapshots follow these fields. A field that grows without bound must be a table."""
@@ -49,6 +51,8 @@ class LedgerState(Struct, kw_only=True):
     parameter_history: list[Parameters]  # This and the next two are indexed by revision.
     recipe_history: AppendOnlyList[RecipeRecord] = field(default_factory=AppendOnlyList)
     steering_history: AppendOnlyList[Steering] = field(default_factory=AppendOnlyList)
+    # For each full block of steering revisions, the lowest `get_restorable_version` of its records.
+    steering_block_versions: AppendOnlyList[int] = field(default_factory=AppendOnlyList)
     metric_revision: int = 0  # Counts the steering revisions that changed the metric.
     members: dict[tuple[Role, int], Member]
     secret_data_hashes: list[str]  # The last one is in use.
@@ -301,6 +305,14 @@ class LedgerState(Struct, kw_only=True):
         """If only the head made a device ready, the fastest downlink would always be first."""
         return any(weights_hash == item.weights_hash for item in self.versions[-2:])
 
+    def get_restorable_version(self, steering: Steering) -> int:
+        """Return the version that the lineage must contain for a restore to keep `steering`.
+
+        A record without limits comes from the genesis or from a recipe change. Earlier ones may
+        belong to another optimizer, so it is always kept.
+        """
+        return 0 if steering.limits_json is None else self.versions[steering.version].source_version
+
     def is_in_lineage(self, version: int) -> bool:
         """Return whether the head's weights still contain `version`."""
         if version > self.head.version or self.versions[version].restored_version is not None:
@@ -373,6 +385,10 @@ class LedgerState(Struct, kw_only=True):
             case events.SteeringChanged(steering=steering):
                 self.metric_revision += steering.metric != self.steering.metric
                 self.steering_history.append(steering)
+                if len(self.steering_history) % STEERING_BLOCK_SIZE == 0:
+                    block = self.steering_history[-STEERING_BLOCK_SIZE:]
+                    lowest_version = min(map(self.get_restorable_version, block))
+                    self.steering_block_versions.append(lowest_version)
                 if steering.metric is not None:
                     self.public_blob_hashes[steering.metric.hash] = None
             case events.ExclusionChanged():

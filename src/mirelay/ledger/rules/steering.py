@@ -4,12 +4,13 @@ from itertools import takewhile
 
 from msgspec.structs import replace
 
-from mirelay.ledger.state import LedgerState
+from mirelay.ledger.state import STEERING_BLOCK_SIZE, LedgerState
 from mirelay.protocol import commands, events
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.events import Event
 from mirelay.protocol.reasons import Reason, describe_reasons
 from mirelay.protocol.records import Turn
+from mirelay.protocol.steering import Steering
 from mirelay.protocol.subjects import require_subject
 
 _MIN_FAILED_TURN_COUNT = 3
@@ -73,23 +74,29 @@ def report_steering(state: LedgerState, report: commands.ReportSteering) -> list
 
 
 def restore_steering(state: LedgerState, version: int) -> list[Event]:
-    """Return to the newest record that was measured on `version` or on an ancestor.
-
-    A record without limits comes from the genesis or from a recipe change. Earlier ones may belong
-    to another optimizer, so the search ends there.
-    """
+    """Return to the newest record that was measured on `version` or on an ancestor."""
     if state.rules_version < 5:
         return []
-    for revision in range(state.steering_revision, -1, -1):
-        steering = state.steering_history[revision]
-        source = state.versions[steering.version].source_version
-        if steering.limits_json is None or (source <= version and state.is_in_lineage(source)):
-            break
-    if source > version:
+    steering = _find_surviving_steering(state, version)
+    if state.versions[steering.version].source_version > version:
         steering = replace(steering, version=0)  # The next version makes a report due.
     if steering == state.steering:
         return []
     return [events.SteeringChanged(state.steering_revision + 1, steering)]
+
+
+def _find_surviving_steering(state: LedgerState, version: int) -> Steering:
+    """It skips whole blocks, because reading every later record would depose the leader."""
+    block_versions = state.steering_block_versions
+    for index in range(len(block_versions), -1, -1):
+        if index < len(block_versions) and block_versions[index] > version:
+            continue
+        start = index * STEERING_BLOCK_SIZE
+        for steering in reversed(state.steering_history[start : start + STEERING_BLOCK_SIZE]):
+            source = state.get_restorable_version(steering)
+            if source <= version and state.is_in_lineage(source):
+                return steering
+    return state.steering_history[0]
 
 
 def _list_unsteered_failures(state: LedgerState) -> list[Turn]:
