@@ -6,7 +6,10 @@
 
 **Cause.** Only 4,096 examples of such a dataset are recorded, and no match counts as no overlap.
 
-**Open.** Hashing every example loads each one singly, because padding depends on its batch. That has not been tried. A task with `get_example_ids` is
-not affected.
+**Fix.** The sample has 1/128 of the dataset, from 4,096 to 65,536 examples. It then contains 8 of 1,024 reused examples on average, and none in 0.03% of the cases.
 
-**Test.** `test_large_dataset_without_ids_cannot_be_reused` in `tests/operator/test_used_examples.py` is expected to fail.
+**Cost.** Up to 16 times as many examples are loaded singly, because padding depends on the batch. Only datasets of over 524,288 examples without ids are affected.
+
+**Still open.** Above 8 million examples the share falls again, a small overlap can be missed, and existing records keep their size. Hashing every example would be a whole pass of single loads at `init`.
+
+**Test.** `tests/operator/test_used_examples.py`, where a dataset of a billion examples is an expected failure.

@@ -174,12 +174,28 @@ def test_sparse_examples_are_recognized(tmp_path, convert_values):
         used.require_unused(SparseDataset(range(100, 300)), "second")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="F1907: only a sample is hashed"
-)
 def test_large_dataset_without_ids_cannot_be_reused(tmp_path):
     used = UsedExamples(tmp_path)
     used.save_record("first", IntegerDataset(range(5_000_000)))
+    for start in range(0, 8192, 1024):
+        with pytest.raises(ConfigError, match="already used"):
+            used.require_unused(IntegerDataset(range(start, start + 1024)), "second")
+    used.require_unused(IntegerDataset(range(-1024, 0)), "second")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="F1907: only a sample is hashed"
+)
+def test_dataset_of_a_billion_examples_without_ids_cannot_be_reused(tmp_path):
+    class RangeDataset:
+        def __len__(self):
+            return 10**9
+
+        def load_batch(self, indices):
+            return {"values": torch.tensor(indices)}
+
+    used = UsedExamples(tmp_path)
+    used.save_record("first", RangeDataset())
     for start in range(0, 8192, 1024):
         with pytest.raises(ConfigError, match="already used"):
             used.require_unused(IntegerDataset(range(start, start + 1024)), "second")

@@ -34,7 +34,9 @@ from mirelay.tasks.task import Dataset, ExampleIds, IdentifiedDataset
 TRAINING_RECORD_NAME = "training_data"
 
 _MAX_SHARED_FRACTION = 0.01
-_MAX_HASHED_COUNT = 4096  # Of a dataset without ids, whose examples are loaded one at a time.
+# Of a dataset without ids, whose examples are loaded one at a time. With that divisor, the sample
+# contains 8 of 1,024 reused examples on average.
+_MIN_HASHED_COUNT, _MAX_HASHED_COUNT, _HASHED_DIVISOR = 4096, 65_536, 128
 
 
 class UsedExamples:
@@ -181,7 +183,8 @@ def _identify_examples(dataset: Dataset) -> ExampleIds:
     """Return all ids or, for a dataset without them, the content hashes of a sample."""
     if isinstance(dataset, IdentifiedDataset):
         return list_example_ids(dataset)
-    count = min(len(dataset), _MAX_HASHED_COUNT)
+    count = max(len(dataset) // _HASHED_DIVISOR, _MIN_HASHED_COUNT)
+    count = min(count, len(dataset), _MAX_HASHED_COUNT)
     digests = []
     for indices in np.random.default_rng(0).choice(len(dataset), (count, 1), replace=False):
         hasher = blake3()
