@@ -22,7 +22,11 @@ would reveal the projections. An audit reads the signatures of its unread versio
 
 **Cost.** 348 characters in each audit's request and event. An audit takes three more products with the metric, and the first one of an outage takes two requests for each unread version.
 
-**Still open.** During an outage, a validator with an empty disk does not recognize a delta that was audited under rules 4 or before the last `rotate-secret`, nor a sum or a padded copy of unread deltas.
+**Another validator usually has the deltas.** One that lacks any declines each audit once. The leader prefers validators that have not had a job, so the audit reaches a complete one if that is online and free within half of `gate_timeout_ms`.
+Otherwise it returns, and the chain continues. That needs no new field or threshold. It costs one poll for each audit and incomplete validator, and during an outage the complete validators share all audits.
+
+**Still open.** An unread delta without a signature is indistinguishable from a new one, so a validator can only pay it, pay nobody, or wait. The last two would let a lost archive stop pay for ever.
+So if no online validator has read them, an audit does not recognize a delta that was audited under rules 4 or before the last `rotate-secret`, nor a sum or a padded copy of unread deltas.
 Their directions would take 131 kB for each version.
 
-**Test.** `tests/validator/test_delta_recorder.py`. `test_unread_delta_without_a_signature_is_not_paid_again_during_an_outage` is an expected failure.
+**Test.** `tests/validator/test_declined_audits.py` and `test_delta_recorder.py`. `test_unread_delta_without_a_signature_is_not_paid_again_during_an_outage` is an expected failure.

@@ -11,5 +11,6 @@
 **Cost.** Another client that splits its delta must encode it as one segment, which [has the lower error](../segment-codec.md) anyway.
 
 **Still open.** That one segment can have a sparse code for every weight in under 1% of a byte each, so by those figures it can cost up to about 19 honest ones instead of 290. A limit on the codes for each byte would change the segment format, and was not tried.
+It would hardly help: a sparse code can take one bit, so a cheater could pad such a segment to an honest size.
 
 **Tests.** `test_submission_has_one_segment` in `tests/end_to_end/test_refusals.py`. `tests/weights/test_padded_segments.py` is expected to fail.

@@ -35,6 +35,10 @@ _REPAIR_CHUNK_BYTES = 1 << 20
 _logger = logging.getLogger(__name__)
 
 
+class FrozenWeightsError(Exception):
+    """A mapping has been damaged, so every result that was computed from it may be wrong."""
+
+
 class _Verification:
     """Records that the mapping of `path` is intact now."""
 
@@ -58,6 +62,7 @@ class _MappedBlobs:
     mappings: dict[FrozenBlob, mmap.mmap] = field(default_factory=dict)
     verifications: dict[FrozenBlob, _Verification] = field(default_factory=dict)
     tensors: dict[str, Array] | None = None
+    damaged_path: Path | None = None  # It stays set after a repair.
 
 
 _mapped_blobs = WeakKeyDictionary[NetworkClient, _MappedBlobs]()
@@ -91,10 +96,21 @@ async def repair_frozen_blobs(client: NetworkClient, directory: Path) -> None:
             if blobs.verifications[blob].is_outdated():
                 verification = _Verification(blobs.verifications[blob].path)
                 if await asyncio.to_thread(_compute_hash, mapping) != blob.blob.hash:
+                    blobs.damaged_path = verification.path
                     _logger.warning("Repairing the frozen weights of %s.", verification.path)
                     path = await _obtain_locked_blob(client, blob, directory)
                     await asyncio.to_thread(_copy_differences, path, mapping)
                 blobs.verifications[blob] = verification
+
+
+async def verify_frozen_blobs(client: NetworkClient, *, computes_hashes: bool) -> None:
+    """Raise `FrozenWeightsError` if a mapping has been repaired, or has a wrong hash now."""
+    blobs = _mapped_blobs.setdefault(client, _MappedBlobs())
+    for blob, mapping in list(blobs.mappings.items()) if computes_hashes else ():
+        if await asyncio.to_thread(_compute_hash, mapping) != blob.blob.hash:
+            blobs.damaged_path = blobs.verifications[blob].path
+    if blobs.damaged_path is not None:
+        raise FrozenWeightsError(f"the frozen weights of {blobs.damaged_path} were damaged")
 
 
 def _compute_hash(mapping: mmap.mmap) -> str:

@@ -21,11 +21,28 @@ from mirelay.weights.model_weights import Weights
 _MAX_REQUEST_COUNT = 8
 
 
+class AuditDeclinedError(Exception):
+    """The next poll releases the job, and the leader then prefers the other validators for it."""
+
+
 class Auditor:
     def __init__(self, client: NetworkClient, recorder: DeltaRecorder) -> None:
         self._client, self._recorder = client, recorder
         # By version: its `weights_hash`, and its audit's `delta_signature` or "".
         self._signatures: dict[int, tuple[str, str]] = {}
+        self._declined_turn_ids: set[int] = set()
+
+    async def check_history(self, turn: Turn, metric: Metric) -> None:
+        """Raise `AuditDeclinedError` once for each turn, if an earlier delta cannot be read.
+
+        Another validator may have read it. If none has, waiting would stop the chain.
+        """
+        await self._recorder.record_versions(turn.parent_version, metric)
+        with self._recorder.open_history(metric) as history:
+            versions = history.list_incomplete_versions(turn.parent_version)
+        if versions and turn.turn_id not in self._declined_turn_ids:
+            self._declined_turn_ids.add(turn.turn_id)
+            raise AuditDeclinedError(f"the deltas of {len(versions)} versions are unavailable")
 
     async def audit_turn(
         self,

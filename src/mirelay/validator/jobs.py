@@ -103,6 +103,7 @@ class JobRunner:
 
     async def _audit_turn(self, turn: Turn) -> commands.ReportAudit:
         worker, version = self.worker, turn.parent_version
+        await self._auditor.check_history(turn, (await self._terms.fetch_terms(turn)).metric)
         terms, limits, parent, child = await self._prepare_turn(turn)
         gradient = await self._gradients.get_audit_gradient(worker, version)
         recipe, _ = terms.load_settings(worker.runner.task, version)
@@ -118,6 +119,10 @@ class JobRunner:
 
     async def _test_harm(self, job: Job) -> tuple[bool, Reason]:
         """Return whether the test supports the challenge, and its finding."""
+        with self.worker.use_empty_prefix_cache():
+            return await self._run_harm_test(job)
+
+    async def _run_harm_test(self, job: Job) -> tuple[bool, Reason]:
         worker, turn = self.worker, job.turn
         await self._terms.fetch_terms(turn, reloads_metric=True)
         terms, limits, parent, child = await self._prepare_turn(turn)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import shutil
 import time
 from collections.abc import AsyncIterator, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -17,12 +18,12 @@ from mirelay.client.errors import (
     InvalidResponseError,
     NetworkUnavailableError,
 )
-from mirelay.client.frozen_blobs import fetch_frozen_blobs
+from mirelay.client.frozen_blobs import FrozenWeightsError, fetch_frozen_blobs, verify_frozen_blobs
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.public_errors import describe_public_error
 from mirelay.client.task_files import fetch_task
 from mirelay.protocol.api import Job, JobKind
-from mirelay.protocol.commands import ValidatorRequest
+from mirelay.protocol.commands import ReportGate, ValidatorRequest
 from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Genesis, TaskSpecification
@@ -34,7 +35,7 @@ from mirelay.storage.keys import load_key
 from mirelay.tasks.compute.heap import retain_freed_memory
 from mirelay.tasks.pretrained.extras import require_network_extras
 from mirelay.tasks.task import TaskError
-from mirelay.validator.audits import Auditor
+from mirelay.validator.audits import AuditDeclinedError, Auditor
 from mirelay.validator.connection import (
     create_validator_client,
     has_learned_urls,
@@ -58,7 +59,7 @@ from mirelay.validator.terms import TermsReader
 from mirelay.validator.undo import undo_turn
 from mirelay.validator.usage import UsageRecorder
 from mirelay.validator.versions import RecentWeights, VersionReader
-from mirelay.validator.worker import Worker
+from mirelay.validator.worker import PREFIX_CACHE_NAME, Worker
 from mirelay.weights.model_weights import Weights
 
 _HEAD_POLL_INTERVAL_S = 2.0  # A gate replays the versions since the last poll itself.
@@ -72,7 +73,7 @@ _OBSOLETE_VERDICT_CODES = (
     ErrorCode.STATE_CONFLICT,
     ErrorCode.SEGMENT_MISSING,
 )
-_FATAL_ERRORS = (RequestError, HistoryDivergedError, UpgradeRequiredError)
+_FATAL_ERRORS = (RequestError, HistoryDivergedError, UpgradeRequiredError, FrozenWeightsError)
 _NETWORK_ERRORS = (NetworkUnavailableError, InvalidResponseError)
 _GATE_KINDS = (JobKind.GATE, JobKind.UNDO)  # Submissions wait for them.
 _STEERING_KINDS = (JobKind.STEERING,)
@@ -91,8 +92,17 @@ async def run_validator(config: ValidatorConfig, observer: Observer | None = Non
     """Run until cancelled. All state is a cache, so the data directory may be erased."""
     key = load_key(config.signing_key_file)
     retain_freed_memory()
+    with lock_directory(config.data_directory):
+        while True:
+            try:
+                return await _run_workers(config, key, observer)
+            except FrozenWeightsError as error:
+                _logger.error("Rebuilding the models and their caches: %s", error)
+                shutil.rmtree(config.data_directory / PREFIX_CACHE_NAME, ignore_errors=True)
+
+
+async def _run_workers(config: ValidatorConfig, key: SigningKey, observer: Observer | None) -> None:
     with (
-        lock_directory(config.data_directory),
         ThreadPoolExecutor(1, "gate") as gate_executor,
         ThreadPoolExecutor(1, "review") as review_executor,
         ThreadPoolExecutor(1, "steering") as steering_executor,
@@ -417,13 +427,19 @@ class _Validator:
             self._is_gating.set()
         with self._pause_background_work() if job.kind in _GATE_KINDS else nullcontext():
             if job.undo is None:
-                verdict = await runner.run_job(job)
+                try:
+                    verdict = await runner.run_job(job)
+                except AuditDeclinedError as error:
+                    return _logger.info("Offering %s to other validators: %s", job.job_id, error)
             else:
                 # An undo cannot skip a version, so each attempt asks the archive again.
                 reader = self._create_reader("undo-weights", LostVersions(self._client))
                 verdict = await undo_turn(
                     self._client, self._key, runner.worker, reader, job.turn, job.undo
                 )
+        # A handoff waits for an acceptance, which costs nobody credits.
+        is_acceptance = isinstance(verdict, ReportGate) and verdict.finding is None
+        await verify_frozen_blobs(self._client, computes_hashes=not is_acceptance)
         _logger.info(
             "Job %s took %.3f s and %.3f CPU s: %s",
             job.job_id,

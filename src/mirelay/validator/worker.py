@@ -32,6 +32,8 @@ from mirelay.validation.secret_sample import SecretSample, select_evaluation_ind
 from mirelay.validator.secret_data import load_secret_data
 from mirelay.weights.model_weights import Weights
 
+PREFIX_CACHE_NAME = "prefix-cache"
+
 _MAX_NORM_RATIO = 1.5
 _KEY_EXAMPLE_COUNT = 32
 
@@ -175,6 +177,16 @@ class Worker:
         fill_prefix_cache(self.runner, weights, self.secret_data, indices)
 
     @contextmanager
+    def use_empty_prefix_cache(self) -> Iterator[None]:
+        """Stored entries can come from frozen weights whose damage was never detected."""
+        with ExitStack() as stack:
+            if cache := getattr(task := self.runner.task, "prefix_cache", None):
+                vars(task)["prefix_cache"] = empty_cache = cache.create_empty_copy()
+                stack.callback(empty_cache.clear_entries)
+                stack.callback(setattr, task, "prefix_cache", cache)
+            yield
+
+    @contextmanager
     def pause_evaluation(self) -> Iterator[None]:
         self.may_run.clear()
         try:
@@ -231,7 +243,7 @@ class Worker:
         self.secret_data = load_secret_data(task, config.secret_data, secret_data_hash)
         if cache := getattr(task, "prefix_cache", None):
             if self._first_worker is None:
-                cache.open_directory(config.data_directory / "prefix-cache", secret_data_hash)
+                cache.open_directory(config.data_directory / PREFIX_CACHE_NAME, secret_data_hash)
             else:
                 vars(task)["prefix_cache"] = vars(self._first_worker.runner.task)["prefix_cache"]
         self._sampling_key = _derive_sampling_key(self.secret_data)

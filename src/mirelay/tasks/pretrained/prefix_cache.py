@@ -52,6 +52,12 @@ class PrefixCache:
 
         vars(model)["on_frozen_tensors"] = record_prefix
 
+    def create_empty_copy(self) -> "PrefixCache":
+        """Return a temporary cache that serves the same models."""
+        cache = PrefixCache()
+        cache._prefix_names = self._prefix_names
+        return cache
+
     def clear_entries(self) -> None:
         with self._lock:
             if connection := self._connections.pop(os.getpid(), None):
