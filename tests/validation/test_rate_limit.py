@@ -8,9 +8,11 @@ from mirelay.validation.rate_limit import limit_learning_rate
 from tests.validation.offline_chain import ClusterDataset, ClusterTask, get_chain, train_version_0
 
 
-def limit_rate(runner, recipe, head, is_specified=False):
+def limit_rate(runner, recipe, head, is_specified=False, step_count=24):
     secret_data = ClusterDataset(2, 1024)
-    return limit_learning_rate(runner, recipe, head, 0, secret_data, is_specified=is_specified)
+    return limit_learning_rate(
+        runner, recipe, head, 0, secret_data, step_count=step_count, is_specified=is_specified
+    )
 
 
 def test_harmless_rate_is_kept():
@@ -39,6 +41,23 @@ def test_harmful_rate_of_the_operator_is_refused_with_one_that_passes():
     with pytest.raises(CalibrationError, match=f"learning_rate=0.5, .* lower it to {rate:g} or"):
         limit_rate(chain.runner, recipe, chain.head, is_specified=True)
     recipe = replace(recipe, learning_rate=rate)
+    assert limit_rate(chain.runner, recipe, chain.head, is_specified=True) == recipe
+
+
+def test_long_warm_up_hides_no_harmful_rate():
+    """F2130: the 16 steps of a trial ended at 16% of the rate that a turn reaches."""
+    chain = get_chain("classifier")
+    recipe = replace(chain.recipe, learning_rate=0.1, warmup_step_count=100)
+    rates = [
+        limit_rate(chain.runner, item, chain.head, step_count=400).learning_rate
+        for item in (recipe, replace(recipe, warmup_step_count=2))
+    ]
+    assert rates[0] <= 2 * rates[1] < 0.05
+
+
+def test_warm_up_that_no_turn_completes_keeps_its_rate():
+    chain = get_chain("classifier")
+    recipe = replace(chain.recipe, learning_rate=0.1, warmup_step_count=1000)
     assert limit_rate(chain.runner, recipe, chain.head, is_specified=True) == recipe
 
 

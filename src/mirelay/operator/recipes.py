@@ -145,12 +145,19 @@ async def _measure_recipe(
         if recipe.is_preconditioned and "learning_rate" not in fields:
             rate = find_initial_rate(runner, recipe, head, metric, dataset, generator)
             recipe = msgspec.structs.replace(recipe, learning_rate=rate)
-        recipe = limit_learning_rate(
-            runner, recipe, head, status.version, dataset, is_specified="learning_rate" in values
-        )
-        steered_recipe = scale_learning_rate(recipe, rate_factor)
         old = decode_current_limits(previous.calibration_json, previous.steering)
         batch_ratio = previous.recipe.batch_size / recipe.batch_size
+        turn_step_count = step_count or math.ceil(batch_ratio * old.step_count)
+        recipe = limit_learning_rate(
+            runner,
+            recipe,
+            head,
+            status.version,
+            dataset,
+            step_count=turn_step_count,
+            is_specified="learning_rate" in values,
+        )
+        steered_recipe = scale_learning_rate(recipe, rate_factor)
         limits = measure_limits(
             runner,
             steered_recipe,
@@ -160,7 +167,7 @@ async def _measure_recipe(
             dataset,
             generator,
             bits_per_parameter=status.parameters.bits_per_parameter,
-            step_count=step_count or math.ceil(batch_ratio * old.step_count),
+            step_count=turn_step_count,
             max_step_count=None if step_count else math.ceil(batch_ratio * old.max_step_count),
         )
         model = InitialModel(

@@ -1,5 +1,7 @@
 """Bounds a fixed learning rate. The gate bounds only single turns, and would refuse most."""
 
+import math
+
 import numpy as np
 from msgspec.structs import replace
 
@@ -15,6 +17,7 @@ from mirelay.weights.model_weights import Weights
 # journal/bugs/F1491-harmful-fixed-rate.md has the measurements.
 _MAX_HARM_SHARE, _MIN_Z_SCORE = 0.25, 2.0
 _TRIAL_COUNT, _TRIAL_STEP_COUNT, _HELD_OUT_EXAMPLE_COUNT = 2, 16, 256
+_MIN_WARMUP_STEP_COUNT = 2  # The recipe's default.
 _MAX_HALVING_COUNT = 10
 
 
@@ -25,9 +28,13 @@ def limit_learning_rate(
     version: int,
     secret_data: Dataset,
     *,
+    step_count: int,
     is_specified: bool,
 ) -> RecipeSettings:
-    """Halve a rate at which turns damage `head`, or refuse it if the operator has specified it."""
+    """Halve a rate at which turns damage `head`, or refuse it if the operator has specified it.
+
+    `step_count` is that of a turn.
+    """
     if recipe.is_preconditioned:  # Validators steer it.
         return recipe
     generator = np.random.default_rng(version)
@@ -36,12 +43,16 @@ def limit_learning_rate(
     is_finite = np.isfinite(head_losses)
     held_out, head_losses = held_out[is_finite], head_losses[is_finite]
 
+    # A trial has fewer steps than a turn, and must reach the turn's rate all the same.
+    scaled_count = math.ceil(recipe.warmup_step_count * _TRIAL_STEP_COUNT / step_count)
+    warmup_count = min(recipe.warmup_step_count, max(scaled_count, _MIN_WARMUP_STEP_COUNT))
+
     def is_harmful(trial: RecipeSettings, seed: int) -> bool:
         indices = np.random.default_rng(seed).permutation(pool)
         indices = indices[: _TRIAL_STEP_COUNT * recipe.batch_size]
         child = train_recipe_turn(
             runner,
-            trial,
+            replace(trial, warmup_step_count=warmup_count),
             [head],
             version,
             secret_data,

@@ -73,7 +73,9 @@ class ModelFitter:
 
         def measure_gate_limits() -> tuple[RecipeSettings, GateLimits]:
             data, is_specified = self._secret_data, "learning_rate" in self._specification.recipe
-            safe = limit_learning_rate(runner, recipe, weights, 0, data, is_specified=is_specified)
+            safe = limit_learning_rate(
+                runner, recipe, weights, 0, data, step_count=step_count, is_specified=is_specified
+            )
             arguments = runner, safe, metric, weights, 0, data, generator
             return safe, measure_limits(*arguments, step_count=step_count, bits_per_parameter=bits)
 
