@@ -28,6 +28,14 @@ The manual therefore requires a backup after the last batch of 0.3.0.
 
 A challenger's award from a paid voucher is no longer paid again ([F1703](F1703-voucher-paid-twice-after-loss.md)). Rewards that a restore returns to the pool still are.
 
+## F1135 remains: the pool
+
+The restored disks are the same whether the lost turns were paid out, or the network stopped right after the backup. In the second case the replicas must pay new turns from the whole pool, so they do in both.
+Once such a reward is confirmed and withdrawn, an export can only exceed the pool or withhold it from an honest account. Withholding was built, and broke 18 tests.
+
+Only the operator could shrink the pool in time, by giving the paid files to `accept-restore`, before which no validator with reissued keys works. That was not built. It needs a new ledger command, and helps neither with `--keep-keys` nor after an unnoticed rollback.
+It would also have to credit the payees, because the export already deducts the same amount from their next withdrawals. The export prints that amount, so the operator can subtract it from the next funding.
+
 **The last attempt** withheld from a batch as much as the paid files exceed the ledger. Both expected failures then passed, and 18 earlier tests failed, because honest accounts were no longer paid what they had withdrawn.
 
 **No exact rule exists for the voucher.** In one history, 0.3.0 paid account A from voucher X. In another, it paid A the same amount from rewards, and nobody had redeemed X. A restore loses those entries in both, and B then redeems X and withdraws.

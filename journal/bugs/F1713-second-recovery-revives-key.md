@@ -20,9 +20,12 @@ replacement that never committed. But the operator wanted that key revoked too, 
 **Replicas, without `reissue-keys`.** After `--keep-keys` or an unnoticed snapshot, `accept-restore` said nothing of a replica's lost revocation. It now gives that replica a discarded key too, if the others are a healthy majority
 and its successor does not run. Otherwise the key would stop the ledger or the successor, so the command names the replica and says that its earlier keys are valid.
 
+**A successor that runs.** A discarded key would stop it, but its own does not. `replace` now stores the committed member beside its address, and `accept-restore` commits that again if exactly that generation answers, and a majority is healthy.
+A successor that does not run still gets a discarded key, because another copy of the directory may have revoked it too. A replacement by 0.4.0 has no such record, and is only named.
+
 **What remains.** No rule can revoke a key before `accept-restore`. The restored replicas have exactly the disks and keys that they had before the revocation, when they had to admit it, and only the operator's directory knows better.
 
 **Cost.** Both commands read the log once more. After `--keep-keys`, a validator whose replacement was lost is absent until it is replaced again.
 
 **Test.** `test_restore_without_new_keys_repeats_a_lost_revocation` and `test_keys_of_an_earlier_recovery_do_not_serve_another` in
-`tests/end_to_end/test_recovery_keys.py`. Its remainder has the expected failure of that file.
+`tests/end_to_end/test_recovery_keys.py`, and `test_restore_without_new_keys_commits_the_running_successor`. Its remainder has the expected failure of that file.

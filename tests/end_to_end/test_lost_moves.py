@@ -13,7 +13,11 @@ from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.tls_contexts import create_client_context
 from mirelay.simulation.cluster.local import reserve_replicas
-from tests.end_to_end.test_revocation import load_replica_config, replace_running_replica
+from tests.end_to_end.test_revocation import (
+    forget_successors,
+    load_replica_config,
+    replace_running_replica,
+)
 from tests.support.restores import back_up_network, restore_network
 from tests.support.waiting import TIMEOUT_S, wait_until
 
@@ -24,6 +28,7 @@ async def test_successor_knows_the_running_peer_and_a_second_recovery_elects(sta
     with reserve_replicas(2) as (first_address, second_address):
         moved = await replace_running_replica(network, 0, "lost", first_address)
         await restore_network(network)
+        forget_successors(network)
         await network.operator.accept_restore()
         await replace_running_replica(network, 2, "second", second_address)
         peer = load_replica_config(network, 2).replicas[0]
@@ -37,6 +42,7 @@ async def test_repeated_replacement_keeps_the_running_address(start_network):
     with reserve_replicas(1) as (address,):
         moved = await replace_running_replica(network, 0, "lost", address)
         await restore_network(network)
+        forget_successors(network)
         await network.operator.accept_restore()
         member = await replace_replica(network.operator, 0, network.directory / "repeated", {})
         network.cluster.kill_node(Role.REPLICA, 0)  # It would exit with an error.

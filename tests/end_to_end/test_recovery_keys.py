@@ -18,12 +18,13 @@ from mirelay.protocol.errors import RequestError
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.rules_versions import MAX_RULES_VERSION
+from mirelay.simulation.cluster.local import reserve_replicas
 from mirelay.storage.keys import load_key
 from tests.end_to_end import test_staged_keys
 from tests.end_to_end.test_lost_revocations import require_revoked_validator
 from tests.end_to_end.test_replacement import replace_stub_validator
 from tests.end_to_end.test_replication import kill_replicas, start_replicas
-from tests.end_to_end.test_revocation import poll_as_validator
+from tests.end_to_end.test_revocation import poll_as_validator, replace_running_replica
 from tests.support.commands import run_mirelay_json, run_mirelay_process
 from tests.support.known_bugs import expect_failure
 from tests.support.restores import back_up_network, restore_network
@@ -179,6 +180,21 @@ async def test_restore_without_new_keys_keeps_a_replica_revoked(
         await confirm_current_view(client)
         keys = {member.public_key for member in (await client.get_network()).members}
     assert load_key(directory / SIGNING_KEY_FILE).public_key not in keys
+
+
+async def test_restore_without_new_keys_commits_the_running_successor(start_network):
+    """F1713: a discarded key would stop it, and the restored ledger names its predecessor."""
+    network = await start_network(3)
+    await back_up_network(network)
+    with reserve_replicas(1) as (address,):
+        successor = await replace_running_replica(network, 2, "new", address)
+        await restore_network(network)
+        for _ in range(2):
+            await network.operator.accept_restore()
+            async with network.operator.connect() as client:
+                assert successor in (await client.get_network()).members
+        network.cluster.kill_node(Role.REPLICA, 0)  # The next commit needs the successor.
+        await network.operator.set_paused(True)
 
 
 @pytest.mark.parametrize(

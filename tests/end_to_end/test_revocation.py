@@ -45,6 +45,12 @@ def copy_operator(network):
     return Operator.load(shutil.copytree(network.operator.directory, network.directory / "copy"))
 
 
+def forget_successors(network):
+    """Like a directory of 0.4.0, whose `accept-restore` leaves a running successor unnamed."""
+    for path in network.operator.directory.glob("address-replica-*.json"):
+        path.unlink()
+
+
 def load_replica_config(network, index):
     return load_config(network.cluster.layout.get_config_path(Role.REPLICA, index), ReplicaConfig)
 
@@ -195,7 +201,10 @@ async def test_reboot_during_a_replacement_yields_the_successor(
     assert member.generation == 1
 
 
-async def test_backup_from_before_the_replacement_of_all_replicas_is_usable(start_network):
+@pytest.mark.parametrize("knows_successors", [False, True])
+async def test_backup_from_before_the_replacement_of_all_replicas_is_usable(
+    start_network, knows_successors
+):
     network = await start_network(3)
     with reserve_replicas(2) as addresses:
         await replace_running_replica(network, 0, "in-backup", addresses[0])
@@ -205,12 +214,19 @@ async def test_backup_from_before_the_replacement_of_all_replicas_is_usable(star
                 network, index, f"lost-{index}", None if index else addresses[1]
             )
         await restore_network(network)
+        if not knows_successors:
+            forget_successors(network)
 
         assert await network.operator.accept_restore() is not None
         assert (await export_payouts(network.operator, 1)).payments == []
         assert network.operator.invite.urls[0] == addresses[1].url
-        findings = list_findings(await fetch_network_health(network.invite), 0)
-        assert [item.code for item in findings].count("replacement_lost") == 3
+        await wait_until(
+            lambda: fetch_network_health(network.invite),
+            lambda health: (
+                [item.code for item in list_findings(health, 0)].count("replacement_lost")
+                == (0 if knows_successors else 3)
+            ),
+        )
         await replace_running_replica(network, 1, "repeated")
 
 

@@ -27,6 +27,7 @@ from mirelay.operator.recovery.replaced_addresses import (
     apply_learned_url,
     apply_recorded_address,
     get_configured_address,
+    load_successor,
 )
 from mirelay.protocol.commands import ReplaceMember
 from mirelay.protocol.config_files import ConfigError, load_config
@@ -126,34 +127,40 @@ async def commit_reissued_keys(
                 member.role,
                 member.index,
             )
-    successors += await _plan_replica_revocations(client, revived_replicas, issued[Role.REPLICA])
+    successors += await _plan_replica_revocations(client, revived_replicas, operator_directory)
     for successor in successors:
         await client.submit_request(operator_key, ReplaceMember(successor))
 
 
 async def _plan_replica_revocations(
-    client: NetworkClient, members: list[Member], issued_generations: Counter[int]
+    client: NetworkClient, members: list[Member], operator_directory: Path
 ) -> list[Member]:
-    """Discard the keys of `members`, unless that stops a running successor or the ledger."""
+    """Name each running successor again, and discard the other keys, unless the ledger stops."""
     if not members:
         return []
+    issued_generations = load_issued_generations(operator_directory, Role.REPLICA)
     running = await _fetch_running_generations(client)
     revocable_ids = {
         item.index for item in members if running[item.index] < issued_generations[item.index]
     }
-    if await fetch_majority_problems(client, revocable_ids):
+    if problems := await fetch_majority_problems(client, revocable_ids):
         revocable_ids.clear()
+    successors = []
     for member in members:
+        issued_generation = issued_generations[member.index]
+        successor = load_successor(operator_directory, member.index)
+        is_running = running[member.index] == issued_generation
+        if successor and successor.generation == issued_generation and is_running and not problems:
+            successors.append(successor)
+            continue
         _logger.warning(
             "Replica %d needs `mirelay network replace` again. Its earlier keys are %s.",
             member.index,
             "revoked" if member.index in revocable_ids else "valid until then",
         )
-    return [
-        _revoke_key(item, max(issued_generations[item.index], int(time.time())) + 1)
-        for item in members
-        if item.index in revocable_ids
-    ]
+        if member.index in revocable_ids:
+            successors.append(_revoke_key(member, max(issued_generation, int(time.time())) + 1))
+    return successors
 
 
 async def _is_deployed(client: NetworkClient, epoch: int) -> bool:

@@ -26,6 +26,7 @@ class _Move(Message, frozen=True):
     # These two were in `replica-N/`, so that a later edit or reissue wins.
     retired_address: ReplicaSpecification | None = None
     retired_generation: int | None = None
+    member: Member | None = None  # As it was committed.
 
 
 def get_configured_address(config: ReplicaConfig) -> ReplicaSpecification:
@@ -43,14 +44,20 @@ def record_address(operator_directory: Path, member: Member, address: ReplicaSpe
     with suppress(OSError, ConfigError):  # It may be only on its machine.
         config = load_config(node_directory / CONFIG_FILE, ReplicaConfig)
         move = _Move(member.generation, address, get_configured_address(config), config.generation)
+    move = replace(move, member=member)
     write_file_atomically(_get_path(operator_directory, member.index), msgspec.json.encode(move))
+
+
+def load_successor(operator_directory: Path, index: int) -> Member | None:
+    """Return the last successor of replica `index` that this directory has committed."""
+    move = _load_move(operator_directory, index)
+    return move.member if move else None
 
 
 def apply_recorded_address(operator_directory: Path, config: ReplicaConfig) -> ReplicaConfig:
     """Return `config` with the address of its successor, unless the operator has edited it."""
-    if not (path := _get_path(operator_directory, config.index)).exists():
+    if (move := _load_move(operator_directory, config.index)) is None:
         return config
-    move = msgspec.json.decode(path.read_bytes(), type=_Move)
     is_edited = move.retired_address not in (None, get_configured_address(config))
     is_outdated = (
         config.generation == move.retired_generation or config.generation < move.generation
@@ -102,6 +109,11 @@ def _move_config(
         internal_port=address.internal_port,
         replicas=tuple(peers),
     )
+
+
+def _load_move(operator_directory: Path, index: int) -> _Move | None:
+    path = _get_path(operator_directory, index)
+    return msgspec.json.decode(path.read_bytes(), type=_Move) if path.exists() else None
 
 
 def _get_path(operator_directory: Path, index: int) -> Path:
