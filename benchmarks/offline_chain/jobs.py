@@ -31,3 +31,6 @@ class RelayJob(Job, frozen=True, kw_only=True, tag="relay"):
     probes: tuple[str, ...] = ()
     """These strategies are judged and priced, but create no version."""
     probe_interval: int = 24
+    skips_inapplicable_strategies: bool = False
+    is_observed: bool = False
+    """Records each accepted turn's rise in test loss, and whether an honest turn can forfeit."""

@@ -2,28 +2,38 @@
 
 import dataclasses
 import pickle
+import time
+from functools import partial
 
+import click
 import numpy as np
 from blake3 import blake3
 from filelock import FileLock
 from msgspec.structs import replace
 
+from benchmarks.offline_chain.observation import ObservedChain
+from benchmarks.offline_chain.report import HONEST_LABELS
 from benchmarks.offline_chain.scoring import score_weights
 from benchmarks.offline_chain.workload import is_narrow
 from mirelay.operator.genesis.fitting import fit_initial_model
 from mirelay.operator.genesis.handoff_budget import derive_handoff_budget
-from mirelay.operator.rehearsals.offline_chain import OfflineChain
-from mirelay.simulation.strategies.registry import load_strategy
-from mirelay.simulation.strategies.strategy import StrategyContext
+from mirelay.simulation.strategies.registry import check_strategy, load_strategy
+from mirelay.simulation.strategies.strategy import StrategyContext, StrategyError
 from mirelay.weights.model_weights import average_weights
 
 _HONEST_TURNS_PER_CHEATER = 9
+_LOSS_INTERVAL, _PROGRESS_INTERVAL = 4, 8
 
 
 class Relay:
     """All jobs with one seed have the same honest turns in the same order."""
 
     def __init__(self, workload, job, model_directory):
+        if job.skips_inapplicable_strategies:
+            cheaters, probes = map(
+                partial(_select_strategies, workload), (job.cheaters, job.probes)
+            )
+            job = replace(job, cheaters=cheaters, probes=probes)
         self.workload, self.job, self.turns = workload, job, []
         specification = replace(
             workload.specification,
@@ -33,7 +43,7 @@ class Relay:
         )
         model = _obtain_model(workload, specification, model_directory)
         counts = [load_strategy(name).version_count for name in (*job.cheaters, *job.probes)]
-        self.chain = OfflineChain(
+        self.chain = ObservedChain(
             workload.runner,
             model,
             derive_handoff_budget(specification, model.weights.manifest).parameters,
@@ -56,6 +66,9 @@ class Relay:
             if (index + 1) % job.probe_interval == 0:
                 for name in job.probes:
                     self._run_strategy(name, index // job.probe_interval, seed, is_probe=True)
+            if (index + 1) % _PROGRESS_INTERVAL == 0:
+                message = f"{index + 1} of {len(order)} turns, {time.process_time():.0f} CPU s"
+                click.echo(f"{self.workload.name} with seed {job.seed}: {message}", err=True)
 
     def _count_steps(self, example_count):
         """Each turn fills its time, so it overlaps with every other member of the pipeline."""
@@ -82,7 +95,16 @@ class Relay:
     def _submit_turn(self, trained, label, size, is_probe=False):
         record = {"label": label, "size": size, "is_probe": is_probe}
         record |= {"version": self.chain.head_version, "rate": self.chain.recipe.learning_rate}
-        self.turns.append(record | self.chain.submit_child(trained, is_probe)._asdict())
+        record |= self.chain.submit_child(trained, is_probe)._asdict()
+        if self.job.is_observed and record["outcome"] != "withdrawn":
+            is_accepted = record["outcome"] == "accepted"
+            if label in HONEST_LABELS:
+                record["forfeit"] = self.chain.find_forfeit(is_challenged=is_accepted)
+            if is_accepted and (
+                label not in HONEST_LABELS or len(self.turns) % _LOSS_INTERVAL == 0
+            ):
+                record["loss_rise"] = self.chain.measure_loss_rise(self.workload.test_data)
+        self.turns.append(record)
 
 
 def run_relay(workload, job, model_directory):
@@ -92,6 +114,17 @@ def run_relay(workload, job, model_directory):
     versions = chain.versions[-chain.recipe.count_export_versions(chain.head_version) :]
     initial = score_weights(workload, chain.model.weights)
     return average_weights(versions), {"version_0": initial, "turns": relay.turns}
+
+
+def _select_strategies(workload, names):
+    def is_applicable(name):
+        try:
+            check_strategy(name, workload.runner, workload.cheater_data)
+        except StrategyError:
+            return False
+        return True
+
+    return tuple(filter(is_applicable, names))
 
 
 def _obtain_model(workload, specification, directory):

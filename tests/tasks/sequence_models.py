@@ -53,18 +53,15 @@ def save_chat_model(directory, model_type="llama", template=TEMPLATE, **fields):
         pad_token="<end>",
         chat_template=template,
     ).save_pretrained(directory)
+    sizes = {"hidden_size": 16, "intermediate_size": 32, "num_hidden_layers": 3}
     config = transformers.AutoConfig.for_model(
         model_type,
         vocab_size=259,
-        hidden_size=16,
-        intermediate_size=32,
-        num_hidden_layers=3,
         num_attention_heads=2,
         num_key_value_heads=2,
-        initializer_range=0.2,
         bos_token_id=256,
         eos_token_id=257,
-        **fields,
+        **sizes | {"initializer_range": 0.2} | fields,
     )
     with GlobalRandomState(0).activate():
         transformers.AutoModelForCausalLM.from_config(config).save_pretrained(directory)

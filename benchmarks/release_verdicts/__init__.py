@@ -1,0 +1,1 @@
+"""Compares the verdicts of two releases in offline chains (docs/performance.md)."""
