@@ -485,8 +485,8 @@ reboot there is no counter, and the replica checks the file's structure while it
 | Parameter | Value |
 |---|---|
 | Heartbeat interval | 100 ms |
-| Election timeout | Random, from 700 to 1,400 ms |
-| A leader without a quorum steps down after | 700 ms |
+| Election timeout | Random, from 700 to 1,400 ms. A candidate scales it to at least two round trips, by a factor of up to 16. |
+| A leader without a quorum steps down after | 700 ms, or two round trips of its election while replies are slow |
 | Entry payload | At most 1 MiB |
 | Batch | At most 1 MiB of payload and 1,024 entries |
 | Sent to a follower but not yet on its disk | No further batch beyond 8 MiB or 256 batches |

@@ -26,18 +26,7 @@ def test_majority_with_intact_disks_commits_after_a_reboot(rebooted_count):
     assert cluster.find_ready_leader() is not None
 
 
-@pytest.mark.parametrize(
-    "delay_ms",
-    [
-        100,
-        pytest.param(
-            800,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="F1083: the election timeout is fixed"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("delay_ms", [100, 800, 2000])
 def test_slow_replicas_elect_a_leader(delay_ms):
     """Overloaded cores delay each message, as a long link does."""
     cluster, _, _ = start_cluster(5)
@@ -48,3 +37,33 @@ def test_slow_replicas_elect_a_leader(delay_ms):
     leader_count = len(cluster.checker.leaders)
     cluster.run_for(120_000)
     assert len(cluster.checker.leaders) > leader_count
+    assert cluster.has_converged()
+
+
+def elect_slow_leader():
+    """Return three replicas whose leader was elected with round trips of 1,600 ms, and its id."""
+    cluster, _, _ = start_cluster()
+    cluster.get_delays = lambda message: [800]
+    cluster.run_until(lambda: cluster.find_ready_leader() is None)
+    cluster.run_until(cluster.has_converged, 60_000, step_ms=100)
+    return cluster, cluster.find_ready_leader().replica_id
+
+
+def test_leader_of_slow_replicas_stays_and_commits():
+    cluster, leader_id = elect_slow_leader()
+    leader_count = len(cluster.checker.leaders)
+    for number in range(60):
+        index = cluster.propose_payload(leader_id, b"entry %d" % number)
+        cluster.run_for(2000)
+        assert cluster.get_node(leader_id).commit_index == index
+    assert len(cluster.checker.leaders) == leader_count
+
+
+def test_failover_is_as_fast_as_before_once_the_delay_has_ended():
+    cluster, leader_id = elect_slow_leader()
+    cluster.get_delays = lambda message: [1]
+    cluster.run_for(15_000)
+    cluster.set_partition({leader_id}, set(cluster.replica_ids) - {leader_id})
+    cluster.run_for(750)
+    assert not cluster.get_node(leader_id).is_leader
+    cluster.run_until(cluster.find_ready_leader, 700)

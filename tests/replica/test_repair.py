@@ -5,6 +5,7 @@ import contextlib
 import errno
 import threading
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import aiohttp
 import msgspec
@@ -40,6 +41,7 @@ class Host:
             leader_id=1, is_leader=False, record_fetched_bytes=self.fetched_sizes.append
         )
         self.health = SimpleNamespace(get_contact_ms=lambda peer_id: 1000 if peer_id == 1 else 0)
+        self.transport = SimpleNamespace(is_connected=lambda peer_id: peer_id == 1)
         self.is_serving, self.has_needed_blobs = True, True
         self.record_stored_blob = self.inventory.record_stored
         self.record_lost_blob = self.inventory.record_lost
@@ -128,6 +130,20 @@ async def test_prefetched_upload_is_kept_while_the_leader_lists_it(host):
     assert host.store.contains(upload.hash)
     host.peer_uploads = []
     await host.run_until(lambda: not host.store.contains(upload.hash))
+
+
+async def test_fetch_waits_for_the_slow_handshake_of_a_connected_peer(host, monkeypatch):
+    """F1083"""
+    create_connection = aiohttp.TCPConnector._create_connection
+
+    async def connect_slowly(*arguments):
+        await asyncio.sleep(2.1)
+        return await create_connection(*arguments)
+
+    monkeypatch.setattr(aiohttp.TCPConnector, "_create_connection", connect_slowly)
+    monkeypatch.setattr(aiohttp.TCPConnector, "_get", AsyncMock(return_value=None))  # No reuse.
+    host.held_blobs = [blob := host.add_peer_blob(b"data")]
+    await host.run_until(lambda: host.inventory.is_stored(blob))
 
 
 @pytest.mark.parametrize("leader_id", [1, None])

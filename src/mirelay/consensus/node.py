@@ -14,6 +14,7 @@ from mirelay.consensus.buffered_log import BufferedLog
 from mirelay.consensus.commit_timer import CommitTimer
 from mirelay.consensus.disk_claims import ClaimVerifier, list_known_nonces, list_rejoin_nonces
 from mirelay.consensus.election import Election
+from mirelay.consensus.election_timeout import ElectionTimeout
 from mirelay.consensus.errors import InvalidMessageError, InvariantError, NotLeaderError
 from mirelay.consensus.follower import Follower
 from mirelay.consensus.leader import Leader, Transfer
@@ -49,7 +50,10 @@ _TRANSFER_TIMEOUT_FACTOR = 3
 
 @dataclass(frozen=True, slots=True)
 class RaftConfig:
-    """Each election timeout is drawn from [election_timeout_ms, 2 * election_timeout_ms)."""
+    """Each election timeout is drawn from [election_timeout_ms, 2 * election_timeout_ms).
+
+    `ElectionTimeout` raises that range for a replica whose campaign has long round trips.
+    """
 
     replica_id: int
     replica_count: int
@@ -125,6 +129,7 @@ class RaftNode:
             self._known_nonces = list_known_nonces(config.replica_id, self._state.log, hard_state)
         self._claim_verifier = ClaimVerifier(self._state.log)
         self._commit_timer = CommitTimer(config.replica_count)
+        self._election_timeout = ElectionTimeout(config.election_timeout_ms)
         self._fetched_bytes = 0
         self._durable_state = hard_state
         self._outstanding_write: LogWrite | None = None
@@ -438,6 +443,7 @@ class RaftNode:
             return
         if self._leader or (self._follower and self._follower.leader_nonce != request.boot_nonce):
             raise InvariantError(f"replica {request.source} is a second leader of term {self.term}")
+        self._election_timeout.discard_samples()
         self._become_follower()
         self._leader_id = request.source
         # A replica that forgot its vote in this term must not cast another one.
@@ -526,6 +532,8 @@ class RaftNode:
     def _handle_reply(self, reply: AppendReply | VoteReply) -> None:
         if reply.term != self._state.term or reply.request_nonce != self._state.boot_nonce:
             return
+        if isinstance(reply, VoteReply) and self._leader_id is None:
+            self._election_timeout.record_reply(reply, self._state.now_ms)
         is_counted = reply.is_granted if isinstance(reply, VoteReply) else self.is_leader
         if is_counted and (claim := reply.disk_claim):
             is_valid = self._claim_verifier.verify_claim(reply.source, reply.boot_nonce, claim)
@@ -564,7 +572,8 @@ class RaftNode:
         # The leader's own clock is part of every quorum, and the whole quorum of a single replica.
         leader.evaluate_quorum()
         contact_ms = max(leader.quorum_contact_ms, leader.elected_ms)
-        if self._state.now_ms - contact_ms >= self._config.election_timeout_ms:
+        self._election_timeout.record_quorum_contact(contact_ms, self._state.now_ms)
+        if self._state.now_ms - contact_ms >= self._election_timeout.timeout_ms:
             self._become_follower()
 
     def _check_commits(self) -> None:
@@ -627,6 +636,6 @@ class RaftNode:
         )
 
     def _reset_election_timer(self) -> None:
-        timeout_ms = self._config.election_timeout_ms
+        timeout_ms = self._election_timeout.timeout_ms
         delay_ms = timeout_ms + self._random.randrange(timeout_ms)
         self._election_deadline_ms = self._state.now_ms + delay_ms

@@ -30,7 +30,8 @@ from mirelay.protocol.tls_connector import RevocationConnector
 CONSENSUS_PATH = "/internal/v1/consensus"
 _URL_HEADER = "Mirelay-Internal-Url"
 _PING_INTERVAL_S = 2.0
-_CONNECT_TIMEOUT_S = 2.0
+_CONNECT_INTERVAL_S = 2.0  # Between concurrent attempts, while none has ended.
+_CONNECT_TIMEOUT_S = 10.0  # For three round trips: TCP, TLS and the upgrade.
 _RECONNECT_DELAY_S = 0.1
 _MAX_OUTBOX_LENGTH = 64  # Raft tolerates loss, so a slow peer loses the oldest messages.
 
@@ -42,6 +43,11 @@ class _Channel(NamedTuple):
 
     peer_id: int
     is_expedited: bool
+
+
+class _Connection(NamedTuple):
+    peer: Peer
+    socket: aiohttp.ClientWebSocketResponse
 
 
 class PeerTransport:
@@ -153,15 +159,8 @@ class PeerTransport:
     async def _keep_connection(self, session: aiohttp.ClientSession, channel: _Channel) -> None:
         peer_id = channel.peer_id
         while True:
-            peer = self._peers.get_peer(peer_id)
             try:
-                async with asyncio.timeout(_CONNECT_TIMEOUT_S):
-                    socket = await session.ws_connect(
-                        peer.internal_url + CONSENSUS_PATH,
-                        headers={_URL_HEADER: self._peers.own_peer.internal_url},
-                        heartbeat=_PING_INTERVAL_S,
-                        timeout=aiohttp.ClientWSTimeout(ws_close=_RECONNECT_DELAY_S),
-                    )
+                peer, socket = await self._connect_peer(session, peer_id)
                 self._refusing_ids.discard(peer_id)
                 self.rejecting_ids.discard(peer_id)
                 async with socket:
@@ -170,6 +169,40 @@ class PeerTransport:
                 self._check_refusal(error, peer_id)
                 _logger.debug("No connection to replica %d: %r", peer_id, error)
             await asyncio.sleep(_RECONNECT_DELAY_S)
+
+    async def _connect_peer(self, session: aiohttp.ClientSession, peer_id: int) -> _Connection:
+        """Return the result of the first attempt that ends.
+
+        A slow peer completes the oldest attempt. After a partition the newest one is the fastest,
+        because TCP backs off its retransmissions.
+        """
+        attempts: set[asyncio.Task[_Connection]] = set()
+        try:
+            while True:
+                attempts.add(asyncio.create_task(self._open_connection(session, peer_id)))
+                ended, _ = await asyncio.wait(
+                    attempts, timeout=_CONNECT_INTERVAL_S, return_when=asyncio.FIRST_COMPLETED
+                )
+                if ended:
+                    attempts.remove(first := ended.pop())
+                    return first.result()
+        finally:
+            for attempt in attempts:
+                attempt.cancel()
+            for result in await asyncio.gather(*attempts, return_exceptions=True):
+                if isinstance(result, _Connection):
+                    await result.socket.close()
+
+    async def _open_connection(self, session: aiohttp.ClientSession, peer_id: int) -> _Connection:
+        peer = self._peers.get_peer(peer_id)
+        async with asyncio.timeout(_CONNECT_TIMEOUT_S):
+            socket = await session.ws_connect(
+                peer.internal_url + CONSENSUS_PATH,
+                headers={_URL_HEADER: self._peers.own_peer.internal_url},
+                heartbeat=_PING_INTERVAL_S,
+                timeout=aiohttp.ClientWSTimeout(ws_close=_RECONNECT_DELAY_S),
+            )
+        return _Connection(peer, socket)
 
     def _check_refusal(self, error: Exception, peer_id: int) -> None:
         """A replaced process receives no more entries, so it must stop answering clients.
@@ -184,7 +217,7 @@ class PeerTransport:
             self.rejecting_ids.add(peer_id)
         if isinstance(error, aiohttp.WSServerHandshakeError) and error.status == code.http_status:
             self._refusing_ids.add(peer_id)
-            may_be_accepted = time.monotonic() < self._accepted_time + _CONNECT_TIMEOUT_S
+            may_be_accepted = time.monotonic() < self._accepted_time + _CONNECT_INTERVAL_S
             is_refused_by_all = self._refusing_ids == {*self._peers.peer_ids}
             if self._open_channels or (may_be_accepted and not is_refused_by_all):
                 return
@@ -215,9 +248,13 @@ class PeerTransport:
             while self._peers.get_peer(channel.peer_id) == peer:
                 if outbox:
                     await socket.send_bytes(encode_message(outbox.popleft()))
-                else:
-                    wakeup.clear()
-                    await wakeup.wait()
+                    continue
+                wakeup.clear()
+                try:
+                    async with asyncio.timeout(_PING_INTERVAL_S / 2):
+                        await wakeup.wait()
+                except TimeoutError:  # The peer's own ping would allow a round trip of only 1 s.
+                    await socket.pong()
         await socket.close()
 
 

@@ -23,6 +23,7 @@ from mirelay.storage.blobs import BlobHashMismatchError, BlobStore, PartialOffse
 
 _FETCH_CONCURRENCY = 4  # For each of the two queues.
 _CONNECT_TIMEOUT_S = 2.0
+_CONNECTED_PEER_FACTOR = 3  # A peer that answers consensus is not paused, but may be slow.
 _READ_TIMEOUT_S = 3.0
 _FETCH_RETRY_DELAY_S = 0.2
 _LEADER_CHECK_INTERVAL_S = 0.05
@@ -194,7 +195,7 @@ class BlobFetcher:
         for peer_id in peer_ids:
             url = self._core.peers.get_peer(peer_id).internal_url
             try:
-                await self._download_blob(url, blob)
+                await self._download_blob(url, blob, self._get_connect_timeout_s(peer_id))
             except _SlowPeerError:
                 has_slow_peer = True
             except RequestError as error:
@@ -214,7 +215,11 @@ class BlobFetcher:
             raise _SlowPeerError
         return False
 
-    async def _download_blob(self, url: str, blob: BlobReference) -> None:
+    def _get_connect_timeout_s(self, peer_id: int) -> float:
+        is_connected = self._runtime.transport.is_connected(peer_id)
+        return _CONNECT_TIMEOUT_S * (_CONNECTED_PEER_FACTOR if is_connected else 1)
+
+    async def _download_blob(self, url: str, blob: BlobReference, connect_timeout_s: float) -> None:
         slowdown, start_time = self._slowdown, time.monotonic()
         time_slice_s, excess_s = slowdown * _INITIAL_TIME_SLICE_S, 0.0
         offset = start_offset = self._store.get_partial_size(blob.hash)
@@ -223,7 +228,7 @@ class BlobFetcher:
                 f"{url}/v1/blobs/{blob.hash}",
                 headers={"Range": f"bytes={offset}-{blob.size_bytes - 1}"},
                 timeout=aiohttp.ClientTimeout(
-                    connect=slowdown * _CONNECT_TIMEOUT_S, sock_read=slowdown * _READ_TIMEOUT_S
+                    connect=slowdown * connect_timeout_s, sock_read=slowdown * _READ_TIMEOUT_S
                 ),
             ) as response:
                 if not response.ok:
