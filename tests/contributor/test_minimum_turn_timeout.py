@@ -2,11 +2,13 @@
 
 import inspect
 import itertools
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
 
 from mirelay.cli.network import control
+from mirelay.operator.administration import Operator
 from mirelay.operator.genesis import timing
 from mirelay.operator.genesis.creation import create_initial_model
 from mirelay.protocol.config_files import ConfigError
@@ -91,8 +93,22 @@ async def test_repeated_activation_extends_a_timeout_that_an_interruption_left(
 ):
     """F1927"""
     monkeypatch.setattr(
-        control, "fit_earlier_timeout", lambda item, _: replace(item, turn_timeout_ms=5_000_000)
+        control, "fit_earlier_timeout", lambda item, *_: replace(item, turn_timeout_ms=5_000_000)
     )
     _, lines = await inspect.unwrap(control.activate_rules.callback)(network.operator, ())
     assert "already active" in lines[0]
     assert await fetch_timeout_ms(network) == 5_000_000
+
+
+async def test_activation_times_the_steps_by_the_calibrated_duration(network, monkeypatch):
+    """F2110: a lower `turn_duration_ms` makes no step faster."""
+    parameters = await network.operator.fetch_parameters()
+    step_ms = parameters.turn_duration_ms / 32
+    lowered = replace(parameters, turn_duration_ms=1000, turn_timeout_ms=2000)
+    change_parameters = AsyncMock()
+    monkeypatch.setattr(Operator, "fetch_parameters", AsyncMock(return_value=lowered))
+    monkeypatch.setattr(Operator, "change_parameters", change_parameters)
+    monkeypatch.setattr(control, "describe_change", lambda _: (None, []))
+    await inspect.unwrap(control.activate_rules.callback)(network.operator, ())
+    change_parameters.assert_awaited_once()
+    assert change_parameters.await_args.args[0]["turn_timeout_ms"] >= 2 * 4 * step_ms

@@ -65,6 +65,7 @@ async def activate_rules(operator: Operator, exempt_members: tuple[str, ...]) ->
     """Switch to this release's rules, once every replica and validator runs it. This is final."""
     async with operator.connect() as client:
         status, record = await client.get_status(), await client.get_recipe(None)
+        genesis_turn_ms = (await client.get_genesis()).parameters.turn_duration_ms
     output: Output = None, [f"Rules version {MAX_RULES_VERSION} is already active."]
     if status.rules_version != MAX_RULES_VERSION:
         receipt = await operator.activate_rules(exempt_members)
@@ -72,7 +73,7 @@ async def activate_rules(operator: Operator, exempt_members: tuple[str, ...]) ->
     result, lines = output
     # Also for a repeated command, because the first may have been interrupted here.
     parameters = await operator.fetch_parameters()
-    if (fitted := fit_earlier_timeout(parameters, record)) != parameters:
+    if (fitted := fit_earlier_timeout(parameters, record, genesis_turn_ms)) != parameters:
         change = await operator.change_parameters(
             {"turn_timeout_ms": fitted.turn_timeout_ms}, "Each turn must read 100 examples."
         )

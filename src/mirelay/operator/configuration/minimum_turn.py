@@ -31,15 +31,19 @@ def extend_turn_timeout(parameters: Parameters, minimum_turn_ms: int) -> Paramet
     return msgspec.structs.replace(parameters, turn_timeout_ms=timeout_ms)
 
 
-def fit_earlier_timeout(parameters: Parameters, record: RecipeRecord) -> Parameters:
+def fit_earlier_timeout(
+    parameters: Parameters, record: RecipeRecord, genesis_turn_ms: int = 0
+) -> Parameters:
     """Extend the timeout of a network from before `MIN_EXAMPLE_COUNT` applied to each turn.
 
-    The operator's machine runs the calibrated steps in `turn_duration_ms`. The timeout stays if a
-    machine of half that speed can reach the minimum.
+    The operator's machine runs the calibrated steps in `turn_duration_ms`, or in `genesis_turn_ms`
+    if the former was lowered. The timeout stays if a machine of half that speed can reach the
+    minimum. A task's own `min_example_count` already applied in the earlier releases.
     """
+    calibrated_ms = max(parameters.turn_duration_ms, genesis_turn_ms)
     try:
         recipe = decode_recipe(record.recipe_json) if record.recipe_json else TrainingRecipe()
-        step_ms = parameters.turn_duration_ms / decode_limits(record.calibration_json).step_count
+        step_ms = calibrated_ms / decode_limits(record.calibration_json).step_count
     except ValueError:  # No contributor can train under such a record.
         return parameters
     further_step_count = math.ceil(MIN_EXAMPLE_COUNT / recipe.batch_size) - 1
