@@ -33,6 +33,7 @@ class Workload:
     turn_ms: int = TURN_MS
     tick_ms: int = 500  # The clock's resolution, which is also the latency of a message.
     step_ms: int = 2000
+    step_sigma: float = 0.0  # Of the logarithm of each last step's duration, as on busy cores.
     encode_ms: int = 1500
     snapshot_mbit: int = 6400
     delta_mbit: int = 448
@@ -151,8 +152,10 @@ class Device:
                 if reply.slot is not SlotState.SUBMIT:
                     permission_ms = now_ms + self._workload.tick_ms  # Its upload waits for that.
                 if reply.slot is not SlotState.NONE and upload_end_ms == math.inf:
-                    upload_end_ms = now_ms + self._compute_delivery_ms(now_ms - slot_start_ms)
-                    upload_start_ms = now_ms + self._workload.step_ms + self._workload.encode_ms
+                    step_ms = self._draw_step_ms()
+                    delivery_ms = self._compute_delivery_ms(now_ms - slot_start_ms, step_ms)
+                    upload_end_ms = now_ms + delivery_ms
+                    upload_start_ms = now_ms + step_ms + self._workload.encode_ms
                     is_upload_pending = self.behavior != "spoiler" and upload_end_ms < math.inf
                 if (
                     is_upload_pending
@@ -167,16 +170,19 @@ class Device:
                     model.submit_turn(turn)
             yield self._workload.tick_ms
 
-    def _compute_delivery_ms(self, slot_elapsed_ms):
+    def _draw_step_ms(self):
+        sigma = self._workload.step_sigma
+        factor = self._model.generator.lognormvariate(0, sigma) if sigma else 1
+        return factor * self._workload.step_ms
+
+    def _compute_delivery_ms(self, slot_elapsed_ms, step_ms):
         if self.behavior == "spoiler":
             return self._budget.slot_ms - slot_elapsed_ms - 3 * self._workload.tick_ms
         if self.behavior == "staller" or self._version != self._model.state.head.version:
             return math.inf
-        self.byte_share = Pacer(self._budget).compute_byte_share(
-            slot_elapsed_ms + self._workload.step_ms
-        )
+        self.byte_share = Pacer(self._budget).compute_byte_share(slot_elapsed_ms + step_ms)
         return (
-            self._workload.step_ms
+            step_ms
             + self._workload.encode_ms
             + self.byte_share * 5000 * self._workload.delta_mbit / self.downlink_mbit_s
         )

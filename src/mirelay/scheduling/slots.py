@@ -4,6 +4,9 @@ The senior ready member gets the first slot. When it ends empty, as many members
 After recent failures those slots start early, so that their results are encoded in time. A member
 may submit once all earlier slots have ended. One that has missed its slot ranks last, and its later
 slots delay nobody.
+
+The time by which accepted turns exceed their slots forms a budget. Every slot is longer by that
+budget, and one that fails uses it up. So failed slots gain at most what accepted turns have needed.
 """
 
 import math
@@ -23,6 +26,7 @@ _RECENT_VERSION_COUNT = 8
 # Slow devices need more time, and so would stallers. Frequent failures therefore end the extension.
 _EXTENSION_SHARE, _FREQUENT_FAILURE_COUNT = 1 / 2, 4
 _MIN_SUBMISSION_SHARE = 1 / 4  # Of a slot. It remains after the earlier slots have ended.
+_MAX_OVERTIME_SHARE = 3 / 2  # Of a slot. It limits the budget.
 _MAX_SPACING_DIVISOR = 8  # Each recent failure halves the time between the starts of two slots.
 
 
@@ -55,6 +59,7 @@ class SlotTable:
         self._start_times_ms: dict[int, int] = {}  # Of the slots on the head, by turn id.
         self._permission_times_ms: dict[int, int] = {}  # When each of them could first submit.
         self._failure_versions: dict[int, int] = {}  # The heads of recent failures, by turn id.
+        self._overtime_budget_ms = 0.0
 
     @property
     def fingerprint(self) -> object:
@@ -152,10 +157,17 @@ class SlotTable:
     def _get_slot_ms(self, turn_id: int) -> int:
         return self._state.get_terms(self._state.turns[turn_id]).slot_ms
 
+    @property
+    def _extension_share(self) -> float:
+        return _EXTENSION_SHARE if self.failure_count < _FREQUENT_FAILURE_COUNT else 0
+
     def _has_slot_elapsed(self, turn_id: int) -> bool:
+        return self._compute_overtime_ms(turn_id, self._extension_share) >= self._overtime_budget_ms
+
+    def _compute_overtime_ms(self, turn_id: int, extension_share: float) -> float:
+        """Return the time since the slot's end without the budget. It is negative before that."""
         slot_ms = self._get_slot_ms(turn_id)
-        extension_share = _EXTENSION_SHARE if self.failure_count < _FREQUENT_FAILURE_COUNT else 0
-        return self._slot_time_ms >= max(
+        return self._slot_time_ms - max(
             self.get_start_ms(turn_id) + (1 + extension_share) * slot_ms,
             self._permission_times_ms.get(turn_id, math.inf) + _MIN_SUBMISSION_SHARE * slot_ms,
         )
@@ -163,6 +175,7 @@ class SlotTable:
     def _end_slots(self) -> None:
         """A miss counts only if a later slot won. Otherwise a slow network demotes everyone."""
         head = self._state.head
+        self._record_handoff(head.turn_id or 0)
         for turn_id, start_ms in self._start_times_ms.items():
             if start_ms >= self.get_start_ms(head.turn_id or 0):
                 member = self._members.get(turn_id)
@@ -172,10 +185,24 @@ class SlotTable:
         self._failure_versions.pop(head.turn_id or 0, None)
         self._head_version, self._start_times_ms, self._permission_times_ms = head.version, {}, {}
 
+    def _record_handoff(self, turn_id: int) -> None:
+        """A wait for earlier slots does not count, because stallers cause it."""
+        if (permission_ms := self._permission_times_ms.get(turn_id)) is not None:
+            slot_ms = self._get_slot_ms(turn_id)
+            overtime_ms = max(self._slot_time_ms - permission_ms - slot_ms, 0)
+            self._overtime_budget_ms = min(
+                self._overtime_budget_ms + overtime_ms, _MAX_OVERTIME_SHARE * slot_ms
+            )
+
     def _record_failures(self) -> None:
+        extension_share = self._extension_share
         for turn_id in self._start_times_ms:  # An acceptance would have cleared these.
-            if self.has_missed_slot(turn_id) or not self._state.turns[turn_id].state.is_pending:
-                self._failure_versions.setdefault(turn_id, self._head_version)
+            if turn_id not in self._failure_versions and (
+                self.has_missed_slot(turn_id) or not self._state.turns[turn_id].state.is_pending
+            ):
+                self._failure_versions[turn_id] = self._head_version
+                overtime_ms = max(self._compute_overtime_ms(turn_id, extension_share), 0)
+                self._overtime_budget_ms = max(self._overtime_budget_ms - overtime_ms, 0)
         self._failure_versions = {
             turn_id: version
             for turn_id, version in self._failure_versions.items()
