@@ -13,9 +13,10 @@ It still moves if its validator is offline or reports no progress.
 
 **Undone.** A new leader also waited 4 s for the validator that ran the challenge. In CI, later audits then preceded a challenge.
 
-**Cost.** A slow validator keeps a challenge for longer. One that outlasts the longer timeout, or a leader, still goes to a further validator.
+**Cost.** A slow validator keeps a challenge for longer. One that outlasts the longer timeout, or a leader, still goes to a second validator.
 
 **Test.** `tests/scheduling/test_long_challenges.py` fails without the fix.
 
 **Remaining case.** With 2% of a core for each validator, a challenge took 72 s, over its timeout of 69 s, and two of three validators ran it.
-One of them also reported no progress for 15 s. `test_very_long_challenge_leaves_one_validator_for_audits` is expected to fail.
+One of them also reported no progress for 15 s. A challenge now goes to no third validator while two still renew it, which `test_very_long_challenge_leaves_one_validator_for_audits` shows.
+With only two validators both can run it, because a slow one must be replaceable. The test of a new leader is still expected to fail.

@@ -44,7 +44,6 @@ def test_new_leader_waits_for_the_validator_that_runs_the_challenge():
     assert poll_for_job(table, 1, state.time_ms + 4000) is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F881: each timeout adds a validator")
 def test_very_long_challenge_leaves_one_validator_for_audits():
     table, job_ids = JobTable(open_challenge("trigger")), [None, None, None]
     for time_ms in range(START_MS, START_MS + 100 * TURN_DURATION_MS, 1000):
@@ -54,3 +53,6 @@ def test_very_long_challenge_leaves_one_validator_for_audits():
             else:
                 table.record_poll(index, job_id, time_ms)
     assert None in job_ids
+    # The third validator takes over once one of the two has stopped.
+    table.record_poll(job_ids.index("challenge-1"), "challenge-1", time_ms + 4000)
+    assert poll_for_job(table, job_ids.index(None), time_ms + 4000) == "challenge-1"

@@ -32,6 +32,7 @@ _VALIDATOR_TIMEOUT_MS = 2 * MAX_WAIT_MS
 _AUDIT_BLOCK_SIZE = 8  # The versions that one secret gradient serves.
 _SEARCHED_VERSION_COUNT = 64
 _MAX_CLAIM_COUNT = 3
+_MAX_CHALLENGE_RUNNER_COUNT = 2  # Each further validator would be unavailable for audits.
 _MAX_VOIDED_TURN_COUNT = 16  # In one entry.
 # In turn durations. The reference turns of a challenge take up to 8 at the calibrated speed.
 _TRAINING_TIMEOUT_TURN_COUNT = 32
@@ -47,6 +48,8 @@ class _JobState:
     validator_index: int | None = None
     earlier_indexes: set[int] = field(default_factory=set)  # Validators that have taken it.
     claim_counts: Counter[int] = field(default_factory=Counter)  # By validator index.
+    # By validator index. One that has lost its claim still runs the job, and keeps renewing it.
+    renewal_times_ms: dict[int, int] = field(default_factory=dict)
 
 
 class JobTable:
@@ -121,11 +124,14 @@ class JobTable:
         self._update_job_states(time_ms)
         for job_state in self._job_states.values():
             is_dropped = job_state.job.kind in kinds and job_state.job.job_id != job_id
+            if is_dropped:
+                job_state.renewal_times_ms.pop(validator_index, None)
             if is_dropped and job_state.validator_index == validator_index:
                 _release_job(job_state, time_ms)
         claimed = self._job_states.get(job_id or "")
         if claimed is None:
             return None
+        claimed.renewal_times_ms[validator_index] = time_ms
         # After a leader change, a validator keeps the job that it is working on.
         if claimed.validator_index is None and validator_index not in claimed.earlier_indexes:
             _claim_job(claimed, validator_index, time_ms)
@@ -148,6 +154,11 @@ class JobTable:
 
     def _can_take_job(self, job_state: _JobState, validator_index: int, time_ms: int) -> bool:
         state, job = self._state, job_state.job
+        runner_count = sum(
+            time_ms - item < _VALIDATOR_TIMEOUT_MS for item in job_state.renewal_times_ms.values()
+        )
+        if job.kind is JobKind.CHALLENGE and runner_count >= _MAX_CHALLENGE_RUNNER_COUNT:
+            return False
         indexes = self.list_online_validators(time_ms) | {validator_index}
         if suspicion := _get_unconfirmed_finding(job):
             indexes = {item for item in indexes if can_confirm(state, job.turn, suspicion, item)}
