@@ -8,6 +8,7 @@
 All replicas and validators get the same inputs in both, so they decide alike. The first must pay at the window's end, because an offline holder is still paid. The second must not, because anyone may challenge within the window.
 
 Stopping time only when several queued devices vanish together has the same flaw. A few accounts could poll once and vanish, again and again, and so withhold every reward of an idle network at no cost.
+That signal does serve [F1808](F1808-faults-count-against-members.md), where a false alarm only returns a ticket.
 Probes from validators at other sites see more outages, but the second history still exists, with only the clients' packets dropped.
 A longer `window_ms` is the operator's remedy.
 

@@ -90,15 +90,57 @@ def test_staller_that_has_reached_the_new_leader_gains_nothing_from_the_election
     assert harness.holder not in harness.state.tickets
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F1808: it looks like a dropout")
-def test_outage_of_all_clients_without_an_election_takes_no_ticket():
+@pytest.mark.parametrize("start_ms", [500, 4200])
+def test_outage_of_all_clients_without_an_election_takes_no_ticket(start_ms):
+    """In the later outage, `turn_timeout_ms` passes before the lease does."""
+    harness = TurnHarness()
+    harness.run_for(start_ms, harness.accounts)
+    harness.run_for(2000)
+    assert harness.outcome == VOIDED
+    assert harness.state.tickets[harness.holder].number == harness.turn.ticket_number
+
+
+def test_group_that_imitates_outages_is_still_deferred():
+    harness, outcomes = TurnHarness(), []
+    for _ in range(4):
+        harness.run_for(500, [harness.holder], [accomplice := harness.add_account()])
+        assert accomplice in harness.scheduler.calls
+        harness.run_for(2000)
+        outcomes.append(harness.outcome)
+        if harness.state.is_deferred(harness.holder):
+            break
+        if harness.holder not in harness.state.tickets:
+            harness.apply_request(harness.holder, commands.JoinQueue())
+        harness.turn = harness.assign_turn(harness.holder)
+    assert outcomes == [VOIDED, ABANDONED, VOIDED, ABANDONED]
+    assert harness.state.is_deferred(harness.holder)
+
+
+@pytest.mark.parametrize("case", ["earlier_dropout", "announced_stop", "later_poll"])
+def test_dropout_is_no_outage(case):
     harness = TurnHarness()
     harness.run_for(500, harness.accounts)
+    if case == "earlier_dropout":
+        harness.run_for(900, [harness.holder])
+    elif case == "announced_stop":
+        harness.presence_fields[harness.other] = {"is_available": False}
+        harness.poll_presence(harness.other)
+    else:
+        harness.run_for(1000)
+        harness.poll_presence(harness.add_account())
     harness.run_for(2000)
+    assert harness.outcome == ABANDONED
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F1808: it looks like dropouts")
+def test_outage_of_some_clients_takes_no_ticket():
+    harness = TurnHarness()
+    harness.run_for(500, harness.accounts)
+    harness.run_for(2000, [], [harness.add_account()])
     assert harness.outcome != ABANDONED
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F1541: `slot_ms` is fixed")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F1541: it looks like a staller")
 def test_ready_member_that_needs_two_slots_keeps_its_turn_beside_faster_ones():
     """Each new version makes the slow member start its handoff of 2,000 ms again."""
     pipeline = Pipeline(4)

@@ -29,6 +29,7 @@ from mirelay.scheduling.clock import LedgerClock
 from mirelay.scheduling.jobs import JobTable
 from mirelay.scheduling.leases import LeaseTable
 from mirelay.scheduling.operator_uploads import OperatorUploads
+from mirelay.scheduling.outages import OutageDetector
 from mirelay.scheduling.presence import PresenceTable
 from mirelay.scheduling.slots import SlotTable
 
@@ -61,7 +62,7 @@ class Scheduler:
         self._admission = Admission(state, self.slots, clock.time_ms)
         self.is_public_probe_failing = False
         self.is_majority_expired = False  # Old connections then still carry polls.
-        self._last_poll_ms = clock.time_ms
+        self._outages = OutageDetector(state, clock.time_ms)
         self._upload_count = 0
         self._assigning_id: str | None = None  # Its assignment is proposed, and may be uncommitted.
         self._vacancy_start_ms: int | None = None
@@ -83,20 +84,22 @@ class Scheduler:
 
     @property
     def is_public_probe_due(self) -> bool:
-        return self.clock.time_ms - self._last_poll_ms > _PROBE_DELAY_MS
+        return self.clock.time_ms - self._outages.last_poll_ms > _PROBE_DELAY_MS
 
     @property
     def is_unreachable(self) -> bool:
         """Whether a challenge could not arrive, as when no probe and no poll does."""
-        has_recent_poll = self.clock.time_ms - self._last_poll_ms <= _MAX_POLL_GAP_MS
+        has_recent_poll = self.clock.time_ms - self._outages.last_poll_ms <= _MAX_POLL_GAP_MS
         return self.is_majority_expired or (self.is_public_probe_failing and not has_recent_poll)
 
     def record_presence(self, account_id: str, presence: Presence) -> None:
         time_ms = self.clock.time_ms
         self._state.require_account(account_id)
-        self._last_poll_ms = time_ms
+        turn = self._state.find_pending_turn(account_id)
+        is_due = presence.is_available and (turn is not None or account_id in self.calls)
+        self._outages.record_poll(account_id, time_ms, is_next_poll_due=is_due)
         self.presence.record_poll(account_id, presence, time_ms)
-        if turn := self._state.find_pending_turn(account_id):
+        if turn is not None:
             self.leases.record_member_poll(turn, presence.turn_id)
             self.slots.update_slots()
         if presence.is_available:
@@ -200,6 +203,7 @@ class Scheduler:
         self.slots.update_slots()
         self._admission.update_tokens(time_ms)
         expiries = [*self.slots.find_expired_turns(), *self.leases.find_expired_turns()]
+        expiries = [self._outages.classify_expiry(command, time_ms) for command in expiries]
         commands: list[LeaderCommand] = [
             *{command.turn_id: command for command in expiries}.values(),
             *self.jobs.find_unattended_turns(time_ms),
