@@ -56,7 +56,7 @@ class SnapshotHost:
         with patch.multiple(
             state_snapshots,
             SnapshotDatabase=lambda _path: MemorySnapshotDatabase(world, machine),
-            SqliteLogStore=lambda *_arguments: LogPrefixReader(machine.log),
+            SqliteLogStore=lambda *_arguments, **_options: LogPrefixReader(machine.log),
             remove_snapshot=lambda _path: self._remove_snapshot(),
             describe_type=_describe_type,
         ):
