@@ -10,6 +10,7 @@ import aiohttp
 from benchmarks.promise_check.ledger_checker import Json
 from benchmarks.promise_check.network import CONTRIBUTORS, REPLICAS, Network
 from benchmarks.promise_check.recorder import Client
+from benchmarks.promise_check.workloads import COLLECTION_PHOTO_COUNT
 
 _RECOVERY_TIMEOUT_S = 300
 
@@ -83,7 +84,7 @@ class Supervisor:
                     await asyncio.sleep(0.1)
 
     async def restart_exited_nodes(self) -> None:
-        """Only repeated refusals stop a contributor, and only a corrupted snapshot a server."""
+        """Only refusals or its last photo stop a contributor, and a corrupted snapshot a server."""
         while True:
             await asyncio.sleep(0.2)
             for name in self.locks:
@@ -93,5 +94,9 @@ class Supervisor:
                 output = " ".join(self.network.get_log_path(name).read_text()[-500:].split())
                 is_expected = name in CONTRIBUTORS and "consecutive turns" in output
                 is_expected |= name in self.corrupted_names and "state snapshot" in output
+                if f" unused examples of {COLLECTION_PHOTO_COUNT}," in output:
+                    # Fast cores read up to 500 photos in a turn, so a collection must repeat.
+                    (self.network.directory / name / "used-examples.msgpack").unlink()
+                    is_expected = True
                 self.network.start_node(name)
                 await self.send_assertion("no unexpected exit", is_expected, f"{name}: {output}")

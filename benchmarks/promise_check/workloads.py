@@ -24,7 +24,7 @@ initial_training_seconds = 10
 task_options = {image_size = 28, trainable_modules = ["dinov2.encoder.layer.11.attention"]}
 """
 _OPERATOR_PHOTO_COUNT = 1024  # For each of the training and the secret dataset.
-_COLLECTION_PHOTO_COUNT = 18_000
+COLLECTION_PHOTO_COUNT = 18_000
 
 
 class SyntheticWorkload:
@@ -61,7 +61,7 @@ class PretrainedWorkload:
         # A scan of symbolic links is slow, and a hard link would change the status of an original.
         copy_directory = shutil.copytree(self.photo_directory, directory / "photos/all")
         paths, generator = sorted(copy_directory.glob("*/*")), random.Random(0)
-        if len(paths) < (min_count := 2 * _OPERATOR_PHOTO_COUNT + _COLLECTION_PHOTO_COUNT):
+        if len(paths) < (min_count := 2 * _OPERATOR_PHOTO_COUNT + COLLECTION_PHOTO_COUNT):
             raise ValueError(f"{self.photo_directory} needs {min_count} photos, has {len(paths)}.")
         generator.shuffle(paths)
         datasets = {
@@ -70,7 +70,7 @@ class PretrainedWorkload:
         }
         datasets[SCRIPTED_DATASET] = generator.sample(paths, 4 * _OPERATOR_PHOTO_COUNT)
         for name in contributor_names:
-            datasets[name] = generator.sample(paths, _COLLECTION_PHOTO_COUNT)
+            datasets[name] = generator.sample(paths, COLLECTION_PHOTO_COUNT)
         for name, sources in datasets.items():
             for source in sources:
                 class_directory = self.get_dataset_path(directory, name) / source.parent.name

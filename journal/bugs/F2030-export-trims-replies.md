@@ -9,3 +9,5 @@
 **Fix.** It applies the reader's rule to replies. That has no cost.
 
 **Test.** `test_exported_prompt_has_the_trained_indentation_of_earlier_replies` in `tests/tasks/test_export_agreement.py`.
+
+**That fix kept too much.** A second independent, model-run test found that the template also kept an indentation of U+3000, which the reader removes. It now keeps only spaces and tabs, and the test has those cases.

@@ -31,6 +31,17 @@ def get_label(workspace, data_directory):
     return labels.get("2.jpg" if data_directory else "inbox/2.jpg")
 
 
+async def test_label_follows_a_photo_that_is_retagged_and_renamed(workspace):
+    """F2143"""
+    (await label_photo(workspace, ""))("dog")
+    content = (path := workspace.root / "inbox/2.jpg").read_bytes()
+    scan_ns = path.stat().st_ctime_ns
+    path = path.rename(workspace.root / "cat/holiday.jpg")
+    while path.stat().st_size == len(content) or path.stat().st_ctime_ns == scan_ns:
+        path.write_bytes(content[:2] + b"\xff\xfe\x00\x09Holiday" + content[2:])  # A comment.
+    assert workspace.list_labels() == {"cat/1.jpg": 0, "cat/holiday.jpg": 1}
+
+
 @pytest.mark.parametrize(("class_name", "expected"), [("", None), ("dog", 1)])
 @pytest.mark.parametrize(("review_directory", "data_directory"), [("inbox", ""), ("", "inbox")])
 async def test_changed_label_applies_under_another_path(

@@ -1,6 +1,8 @@
 """The commands store and confirm a selection before anything can train on it."""
 
-from unittest.mock import AsyncMock, MagicMock
+import contextlib
+import shutil
+from unittest.mock import AsyncMock, MagicMock, Mock
 
 import click
 import pytest
@@ -69,3 +71,29 @@ def test_exclusion_reaches_the_process_that_holds_the_lock(workspace, run_comman
     with workspace.state.lock_device():
         assert run_command(contribute, "--exclude", "Kids").exit_code == 1
     assert workspace.list_labels() == {}
+
+
+@pytest.mark.parametrize("failure", ["lock", "outage"])
+def test_failed_command_stores_the_excluded_content(workspace, run_command, monkeypatch, failure):
+    """F2141: the album leaves DATA before another command has read it."""
+    write_photos(workspace.root / "cat/All", [1, 2])
+    with workspace.state.lock_device() if failure == "lock" else contextlib.nullcontext():
+        if failure == "outage":
+            workspace.state.save_task(TASK)
+            monkeypatch.setattr(StateDirectory, "create_client", Mock(side_effect=click.Abort))
+        assert run_command(contribute, "--exclude", "Kids").exit_code == 1
+    shutil.rmtree(workspace.root / "cat/Kids")
+    assert set(workspace.list_labels()) == {"cat/All/2.jpg"}
+
+
+@pytest.mark.parametrize("album", ["Marked", "Hidden", ".kids", "Trash", "Family/Hidden/2020"])
+def test_excluded_hidden_album_covers_its_copies(workspace, album):
+    """F2142: its thumbnails and version histories, which can copy any photo, do not count."""
+    write_photos(workspace.root / "cat/All", [1, 2])
+    path = write_photos(workspace.root / "cat" / album, [1])
+    write_photos(path / ".thumbnails", [2])
+    if album == "Marked":
+        (path / ".nomedia").touch()
+    assert len(workspace.list_labels()) == 2
+    workspace.run_command(exclude=[album.partition("/")[0]])
+    assert set(workspace.list_labels()) == {"cat/All/2.jpg"}

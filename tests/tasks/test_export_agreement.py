@@ -190,6 +190,13 @@ def test_pipeline_and_model_run_give_the_trained_reply(
 
 def test_exported_prompt_has_the_trained_indentation_of_earlier_replies(tmp_path):
     replies = ["    a", "\n\tb\n", "  c\n  d", "  e", " f\ng"]
+    replies += [
+        "\u3000\u3000h\n\u3000i",
+        "\xa0\xa0\xa0\xa0j",
+        "\r\n    k",
+        "\t\u3000l",
+        "\u3000\tm",
+    ]
     records = [create_conversation(" Hi", reply, "More", "No") for reply in replies]
     path = write_records(tmp_path / "training.jsonl", *records)
     runner, weights = import_task("chat", save_chat_model(tmp_path / "model"), path)

@@ -9,9 +9,11 @@ from pathlib import Path
 import click
 from msgspec.structs import replace
 
+from mirelay.cli.common import run_command
 from mirelay.cli.indexing import format_path
+from mirelay.client.task_files import fetch_task, find_downloaded_task
 from mirelay.contributor.data_stamps import has_example_stamps, list_data_files
-from mirelay.contributor.decision_contents import store_origin
+from mirelay.contributor.decision_contents import refresh_selection, store_origin
 from mirelay.contributor.moved_records import require_moved_decisions
 from mirelay.contributor.selections import (
     DecisionRecord,
@@ -29,9 +31,26 @@ from mirelay.tasks.photos.scanning import scan_directory
 
 
 def store_exclusions(directory: StateDirectory, data_path: Path, exclude: Sequence[str]) -> None:
-    """They apply at once, also to a running turn. No later error or interruption revokes them."""
-    if not (exclude and data_path.is_dir() and directory.path.is_dir()):
-        return
+    """Store the patterns and the content that they cover, before anything else can fail.
+
+    They apply at once, also to a running turn. No later error or interruption revokes them.
+    """
+    if exclude and data_path.is_dir() and directory.path.is_dir():
+        _store_patterns(directory, data_path, exclude)
+        refresh_selection(directory, _obtain_task(directory), data_path)
+
+
+def _obtain_task(directory: StateDirectory) -> TaskSpecification:
+    async def download_task() -> TaskSpecification:
+        async with directory.create_client() as client:
+            return await fetch_task(client, directory.path)
+
+    task = directory.find_task()
+    task = task and find_downloaded_task(task, directory.path)
+    return task or run_command(download_task(), is_final=False)
+
+
+def _store_patterns(directory: StateDirectory, data_path: Path, exclude: Sequence[str]) -> None:
     require_moved_decisions(directory)
     patterns = _parse_patterns(
         load_selection(directory, data_path).exclude_patterns, exclude, data_path
@@ -70,7 +89,8 @@ def confirm_selection(
                 f"built-in photo or text task. The task {task.name!r} may read all of {data_path}."
             )
         return
-    store_exclusions(directory, data_path, exclude)
+    if exclude:
+        _store_patterns(directory, data_path, exclude)
     selection = stored = load_selection(directory, data_path)
     if is_reset:
         selection = _reset_selection(directory, data_path, exclude)

@@ -304,6 +304,7 @@ class Session:
         has_link_limit = limits.download_bytes_per_s or limits.upload_bytes_per_s
         if has_link_limit and not self._has_pending_turn:  # A lease cannot wait for a download.
             (await fetch_link_requirements(client)).check_limits(limits)
+        self._device.directory.save_task((await client.get_genesis()).task)
         return await fetch_task(client, self._device.directory.path)
 
     async def _create_options(self, client: NetworkClient) -> WorkOptions:

@@ -64,8 +64,9 @@ async def join_network(
     """Create the key, and redeem `voucher`. Repeating the call is harmless."""
     async with NetworkClient(invite) as client:
         await require_current_client(client)
-        await client.get_genesis()  # A wrong invite must not claim the directory.
+        genesis = await client.get_genesis()  # A wrong invite must not claim the directory.
     directory.initialize(invite)
+    directory.save_task(genesis.task)
     if voucher is not None:
         key = directory.load_key()
         async with directory.create_client() as client:

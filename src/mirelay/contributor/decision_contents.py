@@ -6,6 +6,7 @@ A decision names a path. Its content is added here, so that it survives a move, 
 import contextvars
 import functools
 import os
+import stat
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -46,10 +47,11 @@ from mirelay.tasks.photos.decoding import (
     create_thumbnail,
     decode_thumbnail,
 )
+from mirelay.tasks.photos.exclusions import find_exclusion
 from mirelay.tasks.photos.identity import compute_content_hash
 from mirelay.tasks.photos.index import compute_photo_hash
 from mirelay.tasks.photos.options import PHOTO_OPTION_TYPES, PhotoOptions
-from mirelay.tasks.photos.scanning import PhotoFile, format_stamp, scan_directory
+from mirelay.tasks.photos.scanning import PhotoFile, Scan, format_stamp, scan_directory
 from mirelay.tasks.photos.similarity import compute_signature
 from mirelay.tasks.sequences.options import SEQUENCE_SUFFIXES
 from mirelay.tasks.task import parse_options
@@ -61,6 +63,7 @@ _ORIGIN_SAMPLE_COUNT = 16
 _MAX_THREAD_COUNT = 8
 # The file may be readable later, without a change of its stamp.
 _TEMPORARY_REASONS = (SkipReason.UNREADABLE, SkipReason.NO_HEIC_DECODER)
+_HIDDEN_REASONS = (SkipReason.HIDDEN, SkipReason.DELETED)
 
 _Contents = dict[bytes, Exclusion]  # By excluded path or pattern.
 
@@ -132,10 +135,13 @@ def _store_contents(
     root, own_key = get_data_root(data_path), get_record_key(data_path)
 
     @functools.cache
-    def list_files() -> list[PhotoFile]:
+    def scan_data() -> Scan:
         if data_path.is_dir():
-            return scan_directory(data_path, ()).files
-        return [PhotoFile(os.fsencode(data_path.name), format_stamp(data_path.stat()), 0)]
+            return scan_directory(data_path, ())
+        return Scan([PhotoFile(os.fsencode(data_path.name), format_stamp(data_path.stat()), 0)], [])
+
+    def list_files() -> list[PhotoFile]:
+        return scan_data().files
 
     def read_new_contents(
         stored: Iterable[Exclusion], files: dict[bytes, list[PhotoFile]]
@@ -153,7 +159,9 @@ def _store_contents(
         if related is None or not (selection.exclude_patterns or selection.review.exclusions):
             continue
         dropped_patterns = frozenset() if key == own_key else own.selection.dropped_patterns
-        by_pattern, by_path = _group_excluded_files(related, dropped_patterns, list_files())
+        hidden_files = _list_hidden_files(root, related, dropped_patterns, scan_data())
+        files = [*list_files(), *hidden_files]
+        by_pattern, by_path = _group_excluded_files(related, dropped_patterns, files)
         pattern_contents = read_new_contents(selection.pattern_contents, by_pattern)
         path_contents = read_new_contents(selection.review.exclusions, by_path)
         if pattern_contents or path_contents:
@@ -162,8 +170,11 @@ def _store_contents(
     labels = {}
     if data_path.is_dir() and any(item.selection.review.labels for item in records.values()):
         old_labels = own.selection.review.labels
-        if labels := _locate_labels(root, list_files(), old_labels, records.values()):
-            add_labels = functools.partial(_add_labels, directory, old_labels, labels)
+        scan_ns = max((_get_change_ns(file.stamp) for file in list_files()), default=0)
+        previous_ns = own.label_scan_ns or scan_ns
+        labels = _locate_labels(root, list_files(), old_labels, records.values(), previous_ns)
+        if labels or (old_labels and scan_ns != own.label_scan_ns):
+            add_labels = functools.partial(_add_labels, directory, old_labels, labels, scan_ns)
             update_record(directory, own_key, add_labels)
     origin = own.origin
     is_origin_current = (
@@ -173,6 +184,35 @@ def _store_contents(
     )
     if (own_key in records or labels) and not is_origin_current:
         store_origin(directory, data_path, list_files())
+
+
+def _can_be_excluded(directory: Path) -> bool:
+    """Thumbnails, libraries and version histories stay unread, since they copy all files."""
+    return find_exclusion(directory) in (None, *_HIDDEN_REASONS)
+
+
+def _list_hidden_files(
+    root: Path, related: RelatedSelection, dropped_patterns: frozenset[bytes], scan: Scan
+) -> list[PhotoFile]:
+    """Return the files of the hidden or deleted paths that an exclusion covers."""
+    entries = (
+        PhotoFile(path, "", 0) for path, reason in scan.skipped_paths if reason in _HIDDEN_REASONS
+    )
+    groups = _group_excluded_files(related, dropped_patterns, entries)
+    files = []
+    for entry in sorted({item for group in groups for items in group.values() for item in items}):
+        paths = [top_path := root / os.fsdecode(entry.path)]
+        for parent, directory_names, names in os.walk(top_path):
+            paths += (Path(parent, name) for name in names)
+            directory_names[:] = [
+                name for name in directory_names if _can_be_excluded(Path(parent, name))
+            ]
+        for path in paths:
+            with suppress(OSError):
+                if stat.S_ISREG((status := path.stat()).st_mode):
+                    relative_path = os.fsencode(path.relative_to(root).as_posix())
+                    files.append(PhotoFile(relative_path, format_stamp(status), 0))
+    return files
 
 
 def _group_excluded_files(
@@ -219,8 +259,12 @@ def _locate_labels(
     files: Iterable[PhotoFile],
     labels: Mapping[bytes, Label],
     records: Iterable[DecisionRecord],
+    previous_scan_ns: int,
 ) -> dict[bytes, Label]:
-    """Return new entries for `labels`: of moved, copied and retagged photos, and of missing ids."""
+    """Return new entries for `labels`: of moved, copied and retagged photos, and of missing ids.
+
+    It reads the files with a labelled path or size, and those changed after `previous_scan_ns`.
+    """
     stored = [item for record in records for item in record.selection.review.labels.items()]
     stored += labels.items()  # They have priority.
     names_by_id = {label.photo_id: label.class_name for _, label in stored}
@@ -228,11 +272,13 @@ def _locate_labels(
     names_by_stamp = {(path, label.stamp): label.class_name for path, label in stored}
     paths, sizes = {path for path, _ in stored}, {_get_size(label.stamp) for _, label in stored}
     new_labels = {}
-    for path, stamp, _ in files:
-        label, stamp = labels.get(path), create_label("", stamp).stamp
+    for path, file_stamp, _ in files:
+        label, stamp = labels.get(path), create_label("", file_stamp).stamp
         is_current = label is not None and label.stamp == stamp and label.photo_id
         size_bytes = _get_size(stamp)
-        if is_current or size_bytes > MAX_FILE_BYTES or not (path in paths or size_bytes in sizes):
+        is_changed = _get_change_ns(file_stamp) > previous_scan_ns
+        is_candidate = is_changed or path in paths or size_bytes in sizes
+        if is_current or size_bytes > MAX_FILE_BYTES or not is_candidate:
             continue
         with suppress(OSError):
             photo_id = read_photo_id(root / os.fsdecode(path))
@@ -246,6 +292,7 @@ def _add_labels(
     directory: StateDirectory,
     old_labels: Mapping[bytes, Label],
     new_labels: Mapping[bytes, Label],
+    scan_ns: int,
     record: DecisionRecord,
 ) -> DecisionRecord:
     review = record.selection.review
@@ -256,7 +303,8 @@ def _add_labels(
     stored = (label for item in records for label in item.selection.review.labels.values())
     new_labels = update_class_names(new_labels, stored)
     review = replace(review, labels={**old_labels, **new_labels})
-    return record._replace(selection=replace(record.selection, review=review))
+    selection = replace(record.selection, review=review)
+    return record._replace(selection=selection, label_scan_ns=scan_ns)
 
 
 def _read_photo(root: Path, options: PhotoOptions, file: PhotoFile) -> Exclusion:
@@ -278,6 +326,10 @@ def _read_photo(root: Path, options: PhotoOptions, file: PhotoFile) -> Exclusion
 
 def _get_file_key(file: PhotoFile) -> bytes:
     return blake3(file.stamp.encode() + b" " + file.path).digest(EXAMPLE_ID_BYTES)
+
+
+def _get_change_ns(stamp: str) -> int:
+    return int(stamp.rpartition(" ")[2])
 
 
 def _get_size(stamp: str) -> int:

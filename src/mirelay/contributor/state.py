@@ -18,6 +18,7 @@ from mirelay.client.checkpoint_file import CheckpointFile
 from mirelay.client.generation_file import GenerationFile
 from mirelay.client.learned_urls import LearnedUrls
 from mirelay.client.network_client import NetworkClient
+from mirelay.protocol.network import TaskSpecification
 from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.tokens import Invite
 from mirelay.protocol.types import Identifier, Message, Natural, Positive
@@ -45,6 +46,10 @@ class StateFile(Message, frozen=True, kw_only=True):
 
 class _InviteFile(StateFile, frozen=True):
     invite: Invite
+
+
+class _TaskFile(StateFile, frozen=True):
+    task: TaskSpecification
 
 
 class _DeviceFile(StateFile, frozen=True):
@@ -125,6 +130,17 @@ class StateDirectory:
         """Return the invite with the URLs of replicas that were replaced since."""
         invite = self.load_invite()
         return msgspec.structs.replace(invite, urls=self._get_learned_urls().load_urls())
+
+    def find_task(self) -> TaskSpecification | None:
+        """Return the copy of the genesis entry's task, which exclusions need during an outage."""
+        with suppress(StateError):
+            if (content := self.read_file("task.json", _TaskFile)) is not None:
+                return content.task
+        return None
+
+    def save_task(self, task: TaskSpecification) -> None:
+        if self.find_task() != task:
+            self.write_file("task.json", _TaskFile(task))
 
     def save_urls(self, urls: tuple[str, ...]) -> None:
         self._get_learned_urls().save_urls(urls)

@@ -18,8 +18,10 @@ _WRAPPER = """\
     {%- set key = trained.role + ' ' + message.role -%}
     {%- if key in trained.separators and message.content is string and not message.tool_calls -%}
         {%- set text = message.content | trim -%}
-        {%- set indentation = message.content.partition(text or ' ')[0].split('\\n')[-1] -%}
-        {%- if message.role == 'assistant' and ('\\t' in indentation
+        {%- set margin = message.content.partition(text or ' ')[0] -%}
+        {%- set indentation = margin.split('\\n')[-1] -%}
+        {%- if message.role == 'assistant' and not margin.replace('\\r\\n', '').strip(' \\t\\n')
+            and ('\\t' in indentation
             or indentation | length >= (2 if '\\n' in text else 4)) -%}
             {%- set text = indentation + text -%}
         {%- endif -%}
