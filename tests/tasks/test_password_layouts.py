@@ -13,6 +13,12 @@ TEMPLATES = [
     *("I set the password as {}", "The password has been changed to {}.", "user: ann pass: {}"),
     *("Gmail pass: {}", "wifi pass: {}", "pass: {}"),
     *("{} is my password", 'I use "{}" as the wifi password.', "Das Passwort lautet {}"),
+    # F2154
+    *("DB_PASS={}", '"pass": "{}"', "**Pass:** {}", 'config["password"] = "{}"'),
+    *("define('DB_PASSWORD', '{}');", "<b>Password:</b> {}", "| Password | {} |"),
+    *("Password: ``` {} ```", "Password: ```text {} ```", 'password: str = "{}"'),
+    *("__Password:__ {}", "- name: DB_PASSWORD value: {}", "<td>Password</td> <td>{}</td>"),
+    *("<key>Password</key> <string>{}</string>", "'pass' => '{}'", "password := `{}`"),
 ]
 
 
@@ -28,6 +34,7 @@ def test_password_is_found_with_any_whitespace(template, separator):
         "#Zebra41",
         "!Zebra43",
         *("$Zebra4000", "Zebra/4001", "Zebra4002=", "Zébra4003", "Zebra.Lake7", "%Ze|b:4"),
+        "2024-summer",
     ):
         assert has_secret(template.replace(" ", separator).format(value)), value
 
@@ -56,6 +63,8 @@ def test_password_of_letters_is_found_in_xml(value):
         *("Store the password as sha256 digest.", "Argon2id is the best password hash."),
         *("boarding pass: LH1234", "First pass: 120000 rows", "Ski pass = 2024AB17"),
         *("The password is public.", "The password is broken.", "That password is common."),
+        *("**Boarding pass:** LH1234", "| Password | 2048-bit |", "| Password | required |"),
+        *("Enter the password, step2a follows.", "| Password | 12-character minimum |"),
         *("first pass: 12 errors", "bypass: option1"),
         *("Convert the password to\nbytes(32)", "What is my password?"),
     ],

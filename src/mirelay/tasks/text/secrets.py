@@ -50,7 +50,9 @@ _DESCRIPTION = (
     r"|public|broken|weaker|common|similar|unclear|obsolete"
     r"|random|string|boolean|default|number|falsch|richtig|ungültig|incorrecta)\b)"
 )
-_NO_IDENTIFIER = r"(?!\d+-[a-z]|sha\d|md5|utf|base64|b64|argon2|pbkdf|pass\w*\d\b[,)])"
+_NO_IDENTIFIER = (
+    r"(?!\d{1,3}-[a-z]|\d+-b(?:it|yte)|sha\d|md5|utf|base64|b64|argon2|pbkdf|pass\w*\d\b[,)])"
+)
 _FUNCTION_WORD = r"(?:the|an?|to|of|for|is|be|if|or|in|that|this|your|must|should|not|with|use)\b"
 _CJK_LETTER = r"[\u3040-\u30ff\u4e00-\u9fff\uac00-\ud7a3]"
 _COPULA = r"(?: ?[:\u2013\u2014]| -| (?:это|был|будет|теперь|такой|är|var|to|jest|era)(?= |:))"
@@ -112,21 +114,27 @@ _OTHER_PASS = re.compile(
     r"^[ *>-]{0,8}(?i:(?:(?:the|an?|my|your) )?"
     r"(?:boarding|bus|rail|train|travel|transit|ski|lift|day|season|weekend|parking|mountain|press"
     r"|first|second|third|1st|2nd|3rd|final|last|next|each|per|forward|backward|render|tests) pass)"
-    r"(?= ?[:=] ?[A-Z\d]+[.,]?(?!\S))",
+    r"(?=[* ]{0,3}[:=][* ]{0,3}[A-Z\d]+[.,]?(?!\S))",
     re.MULTILINE,
 )
 _ANY_LABEL = re.compile(f"{_PASSWORD_LABEL}|pass")
 _QUOTED_LINE_BREAK = re.compile(r"\n[> \t]*")
 _CONTEXT_LENGTH = 256
+# Quotes, emphasis, closing brackets, tags, a code fence, a string's type or a field named `value`.
+_MARKUP = (
+    r"""(?:```[a-z]{1,16} |[ "'`*_)\]“”«»„]|</?[a-z][^<>]{0,80}>|<!\[cdata\[|&nbsp;"""
+    r"""|\b(?:str|string|value)\b|\b[bru](?=["']))"""
+)
+_DELIMITER = r"""(?:[:=|>→]|->|(?<=["']), ?(?=["'])|</(?:t[dh]|dt|key)>)"""
+# Between a label and its value in any layout: markup with at least one delimiter.
+_SEPARATOR = rf"{_MARKUP}{{0,12}}{_DELIMITER}(?:{_DELIMITER}|{_MARKUP}){{0,16}}"
 # Any whitespace separates the words, because a line can be wrapped anywhere.
 _WRAPPED_CREDENTIAL = re.compile(
     rf"(?:{_PASSWORD_LABEL}(?: ?[(\[][^()\[\]]{{1,40}}[)\]])?"
     r"(?: (?:for|to|of|on|at|i use|we use)(?: [^\s:]{1,30}){0,4}?)?"
-    r"(?:\** ?[:=]\** ?| (?:(?:is|was|ist|lautet|est|es|é|will be|has been)"
+    rf"(?:{_SEPARATOR}| (?:(?:is|was|ist|lautet|est|es|é|will be|has been)"
     r"(?: (?:now|still|just|(?:set|reset|changed) to))?|as|to):? )"
-    r"|\bpass ?[:=] ?"
-    r"""|<[\w:-]{0,24}(?:password|passwd|passphrase|pwd)>(?: ?<!\[cdata\[)? ?"""
-    r"""|"[\w.-]{0,24}password"(?: value="|>))"""
+    rf"|(?<![a-z])pass{_SEPARATOR})"
     rf"{_OPENING}{_SYMBOL_VALUE}"
     r"|<[\w:-]{0,24}(?:password|passwd|passphrase|pwd)>"
     rf" ?{_DESCRIPTION}[\w!@#][^\s<]{{5,128}} ?</"
