@@ -17,7 +17,7 @@ A follower keeps the short timeout, because a delay does not widen the gaps betw
 **Rejected, by reasoning.** A backoff after each failed election also grows during a partition, and would delay the election after it. A leader that kept measuring would stay behind a growing queue, where another replica can do better.
 
 **Result.** In the simulator, 3 and 5 replicas converged under one leader within 16 s at round trips of 1.6 s, and within 37 s at 4 s, on 4 seeds each. At 8 s, one of 8 runs had not converged after 120 s.
-Three real processes behind proxies with round trips of 1.6 s elected a leader in 18 s, kept it, and paid a turn.
+Three real processes behind proxies with round trips of 1.6 s elected a leader in 18 s, kept it, and paid a turn. With 2.5 s, the election took 27 s, and a turn was paid too.
 
 **Cost.** A leader that was elected with slow peers notices a partition later, after up to 11.2 s. A download from a peer that has just paused waits 6 s for its handshake instead of 2.
 

@@ -14,8 +14,11 @@
 **What a staller gains.** One that is silent across an election keeps its ticket once. It cannot cause elections, and its earlier failures still count. One that reaches the new leader, or is not ready during an undo, expires as before.
 Two accounts can imitate an outage only while no other device polls. They are then deferred after four stalls instead of two.
 
+**Result.** On three real replicas, both scripted devices were cut off. The member's turn was voided and its ticket returned. Before the fix it was abandoned.
+
 **Still open.** An outage that spares one polling device, or that hits a network's only device, gives the leader exactly the inputs of dropouts. Such a turn loses its ticket and counts, as does one that times out in an outage's first half lease.
 Voiding whenever several members vanish together was rejected: a group of stallers could do so beside waiting devices.
 The record under faults was not run again, so the share of the 14 that remains is unknown.
 
 **Tests.** `tests/scheduling/test_network_faults.py`, with an expected failure for the open part. `test_new_leader_grants_two_leases` expected the abandoned turn, and now expects a voided one at the same instant.
+The two devices of `test_scripted_dropouts_overlap_in_the_ledger` were alone, which now is an outage, so a third one polls there.

@@ -11,6 +11,8 @@ from tests.support.waiting import TIMEOUT_S
 
 async def test_scripted_dropouts_overlap_in_the_ledger(start_network, tmp_path):
     network = await start_network(lease_ms=3000, pipeline_depth=4)
+    # As in the promise check, another device polls. Otherwise the dropouts would be an outage.
+    (await network.add_contributor()).start_polling()
     tokens = [encode_voucher(network.operator.issue_voucher(400)) for _ in range(60)]
     async with open_recorder(encode_invite(network.invite), tmp_path / "history") as recorder:
         await asyncio.wait_for(cause_overlapping_dropouts(recorder, tokens), TIMEOUT_S)
