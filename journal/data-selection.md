@@ -15,7 +15,7 @@ revokes the content. It runs before every load, so it also completes the decisio
 | Photo | The hashes of its image data and thumbnail, and its 8 × 8 signature |
 | Conversation or text for `chat` | The examples' hashes, and a hash of each prefix of its messages or lines |
 | Recording | The hash of its samples, and [8 spectra](bugs/F1915-converted-recording.md) |
-| Text file | The hashes of [evenly spaced passages](bugs/F1937-shorter-copy-of-excluded-text.md), of which [boilerplate](bugs/F1936-shared-footer-excludes-all.md) is ignored |
+| Text file, text record or conversation | The hashes of [evenly spaced windows](bugs/F2150-exclusion-misses-other-kinds.md) |
 
 A conversation matches if it continues or begins an excluded one, or shares more than a greeting or a [saved prompt](bugs/F1979-saved-prompt-excludes-all.md) with it.
 `--exclude` of a directory of duplicates now excludes the originals. That is the price of covering a Takeout's albums.

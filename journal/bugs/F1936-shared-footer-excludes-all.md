@@ -14,4 +14,6 @@ Excluding `huggingface_hub/cli/*.py` as text now matches 2 of that package's 36 
 
 **Cost.** A part of an excluded file that was pasted into 5 different longer files counts as boilerplate there ([F2054](F2054-quoted-letter-becomes-boilerplate.md)). With an exclusion, `chat` reads its files twice.
 
+**Since F2150.** The search for boilerplate is gone, in favor of [one rule](F2150-exclusion-misses-other-kinds.md). A footer of under 750 letters is still spared. A longer one skips its files again ([F2052](F2052-long-shared-footer.md)).
+
 **Tests.** `test_exclusion_of_a_short_note_spares_files_with_its_footer` and `test_many_copies_of_an_excluded_file_are_no_boilerplate` in `tests/contributor/test_edited_copies.py`.

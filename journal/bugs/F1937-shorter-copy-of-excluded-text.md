@@ -15,5 +15,7 @@ So an excerpt of 96 letters is found.
 
 **Cost.** The state directory grows by up to a fifth of the excluded text, and 250 kB for one file.
 
+**Since F2150.** Under [one rule](F2150-exclusion-misses-other-kinds.md), an excerpt of 60 letters is found at any size, and a quotation of 780 letters in any file. A shorter quotation stays open.
+
 **Tests.** `test_exclusion_covers_an_earlier_and_shorter_copy` and `test_exclusion_covers_short_excerpts` in `tests/contributor/test_edited_copies.py`.
-`test_exclusion_covers_a_short_quotation` in `tests/contributor/test_excluded_text_records.py` is an expected failure.
+`test_exclusion_covers_a_short_quotation` in `tests/contributor/test_excluded_text_records.py` has an expected failure for 350 letters.

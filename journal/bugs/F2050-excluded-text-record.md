@@ -13,4 +13,6 @@
 **Cost.** For 5,000 records of 640 bytes, the windows took 56 µs and 7 kB each. Only the page and an exclusion collect them. With an exclusion, each load parses the records twice, and searches each for 71 µs.
 Records that are mostly one template are now excluded together, [like such files](F2052-long-shared-footer.md).
 
+**Since F2150.** Conversations are covered too, under [one rule](F2150-exclusion-misses-other-kinds.md), which stores less and parses each record once.
+
 **Test.** `test_exclusion_covers_a_wrapped_copy` in `tests/contributor/test_excluded_text_records.py`. All 18 cases failed before.

@@ -12,4 +12,6 @@ two of the three cases of `test_many_copies_of_an_excluded_file_are_no_boilerpla
 
 **Not tried.** Storing the windows of each excluded file separately would tell a whole quotation from a shared part, but not a licence from a private chapter in five documents. Requiring adjacent matches could separate the novels.
 
+**Since F2150.** Under [one rule](F2150-exclusion-misses-other-kinds.md), nothing is boilerplate, so this is wider: it starts at 750 shared letters, and includes conversations. Scattered windows no longer add up over a whole file; the novels were not tried again.
+
 **Test.** `test_exclusion_spares_files_with_a_long_footer` in `tests/contributor/test_excluded_text_records.py`, an expected failure.

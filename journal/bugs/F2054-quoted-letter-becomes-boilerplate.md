@@ -13,4 +13,6 @@ For that, the exclusion of a text of 63 to about 4,100 letters stores two more i
 
 **Cost.** A file or record that is half footer or template is skipped with any excluded one that has it ([F2052](F2052-long-shared-footer.md)). Excluding a file with nothing but the footer skips all that have it.
 
+**Since F2150.** Under [one rule](F2150-exclusion-misses-other-kinds.md), the number of quoting files no longer matters. Only a partial quotation of under 780 letters stays open, as in F1937.
+
 **Tests.** `test_quotations_do_not_release_an_edited_copy` and `test_exclusion_covers_many_replies_that_quote_it` in `tests/contributor/test_excluded_text_records.py`. The second has expected failures for the open part.

@@ -187,8 +187,12 @@ def test_exclusion_covers_an_earlier_and_shorter_copy(tmp_path):
     assert list_usable_texts(tmp_path, TEXT, **texts) == [b"other.txt"]
 
 
-def test_exclusion_of_a_short_note_spares_files_with_its_footer(tmp_path):
-    footer = create_text(1, 10)
+@pytest.mark.parametrize(
+    "word_count",
+    [105, pytest.param(400, marks=expect_failure("F2052: 750 letters are a quotation"))],
+)
+def test_exclusion_of_a_short_note_spares_files_with_its_footer(tmp_path, word_count):
+    footer = create_text(1, 1, word_count)
     texts = {f"letter{index}": create_text(2 + index) + footer for index in range(20)}
     note = f"See you soon. {footer}"
     paths = list_usable_texts(tmp_path, note, copy=note, **texts)

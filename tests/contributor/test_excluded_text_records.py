@@ -59,6 +59,16 @@ async def test_exclusion_spares_records_with_the_same_template(chat, tmp_path): 
     assert len(await list_items_after_exclusion(chat, tmp_path, records)) == 19
 
 
+@pytest.mark.parametrize(
+    "word_count", [20, pytest.param(120, marks=expect_failure("F2052: it counts as a quotation"))]
+)
+async def test_exclusion_spares_conversations_with_the_same_template(chat, tmp_path, word_count):  # noqa: F811
+    template = create_text(0, 1, word_count)
+    replies = (f"{create_text(seed, 1)}\n{template}" for seed in range(1, 21))
+    records = [create_conversation("Go", reply) for reply in replies]
+    assert len(await list_items_after_exclusion(chat, tmp_path, records)) == 19
+
+
 @expect_failure("F2053: replies to one prompt count as regenerated in any number")
 async def test_exclusion_spares_many_replies_to_one_prompt(chat, tmp_path):  # noqa: F811
     prompt = "Write a booking number, any one."
@@ -66,7 +76,7 @@ async def test_exclusion_spares_many_replies_to_one_prompt(chat, tmp_path):  # n
     assert len(await list_items_after_exclusion(chat, tmp_path, records)) == 90
 
 
-@expect_failure("F2052: shared text is boilerplate only up to 4,096 letters and half of a file")
+@expect_failure("F2052: 750 shared letters, or half of a file, are a quotation")
 @pytest.mark.parametrize(("body_count", "footer_count"), [(200, 30), (2, 3)])
 def test_exclusion_spares_files_with_a_long_footer(tmp_path, body_count, footer_count):
     footer = create_text(0, footer_count)
@@ -75,10 +85,12 @@ def test_exclusion_spares_files_with_a_long_footer(tmp_path, body_count, footer_
     assert len(list_usable_texts(tmp_path, excluded_text, **texts)) == 12
 
 
-@expect_failure("F1937: a file needs 32 sampled windows, or one in half of its blocks")
-def test_exclusion_covers_a_short_quotation(tmp_path):
+@pytest.mark.parametrize(
+    "length", [1000, pytest.param(400, marks=expect_failure("F1937: it can be a footer"))]
+)
+def test_exclusion_covers_a_short_quotation(tmp_path, length):
     text = create_text(0)
-    assert list_usable_texts(tmp_path, text, letter=create_text(1) + text[:1000]) == []
+    assert list_usable_texts(tmp_path, text, letter=create_text(1) + text[:length]) == []
 
 
 @pytest.mark.parametrize("is_whole", [False, True])
@@ -92,10 +104,14 @@ def test_quotations_do_not_release_an_edited_copy(tmp_path, is_whole):
 
 
 @pytest.mark.parametrize(
-    "start",
-    [0, pytest.param(40, marks=expect_failure("F2054: a part in 5 files counts as a footer"))],
+    ("paragraph_count", "start"),
+    [
+        (1, 0),
+        (8, 0),
+        (8, 40),
+        pytest.param(1, 40, marks=expect_failure("F2054: it can be a footer")),
+    ],
 )
-@pytest.mark.parametrize("paragraph_count", [1, 8])
 def test_exclusion_covers_many_replies_that_quote_it(tmp_path, paragraph_count, start):
     letter = create_text(0, paragraph_count)
     quotation = textwrap.indent(textwrap.fill(letter[start:]), "> ")

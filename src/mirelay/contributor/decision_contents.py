@@ -55,7 +55,7 @@ from mirelay.tasks.photos.scanning import PhotoFile, Scan, format_stamp, scan_di
 from mirelay.tasks.photos.similarity import compute_signature
 from mirelay.tasks.sequences.options import SEQUENCE_SUFFIXES
 from mirelay.tasks.task import parse_options
-from mirelay.tasks.text.edited_copies import list_passage_ids
+from mirelay.tasks.text.edited_copies import compute_fingerprints
 from mirelay.tasks.text.files import MAX_TEXT_BYTES, TEXT_SUFFIXES
 from mirelay.weights.parallel import get_core_count
 
@@ -115,8 +115,8 @@ def read_contents(task: TaskSpecification, root: Path, files: Sequence[PhotoFile
                 contents.append(reader.read_contents(path))
             elif path.suffix.lower() in TEXT_SUFFIXES:
                 with path.open("rb") as stream:
-                    ids = list_passage_ids(stream.read(MAX_TEXT_BYTES))
-                contents.append(Exclusion(b"", frozenset(ids)))
+                    fingerprints = compute_fingerprints([stream.read(MAX_TEXT_BYTES)])
+                contents.append(Exclusion(b"", frozenset(), fingerprints=fingerprints))
             readable_files.append(file)
     keys = frozenset(map(_get_file_key, readable_files))
     return Exclusion(b"", frozenset(), file_keys=keys).add_contents(*contents)

@@ -150,5 +150,6 @@ def _get_exclusions(selection: DataSelection) -> object:
     selections = [selection, *(item.selection for item in selection.related_selections)]
     return (
         selection.review.excluded_ids,
+        selection.review.excluded_fingerprints,
         [(item.exclude_patterns, item.review.excluded_paths) for item in selections],
     )

@@ -57,6 +57,7 @@ class Item(NamedTuple):
     media_type: str = ""
     read_media: Callable[[], bytes | str] = str
     """A string is the reason for a failure."""
+    fingerprints: bytes = b""
 
 
 def list_items(task: TaskSpecification, data_path: Path, selection: DataSelection) -> list[Item]:
@@ -126,7 +127,7 @@ def _is_photo(path: Path) -> bool:
 
 
 def _iterate_sequences(reader: ExampleReader, data_path: Path) -> Iterator[Item]:
-    reader.collects_passage_ids = True
+    reader.collects_fingerprints = True
     reader.read_path(data_path)
     skip_duplicates(reader)
     hashes = defaultdict[tuple[bytes, int], list[bytes]](list)
@@ -153,6 +154,7 @@ def _iterate_sequences(reader: ExampleReader, data_path: Path) -> Iterator[Item]
             text=reader.decode_tokens(tokens),
             media_type="audio/wav" if len(first.samples) else "",
             read_media=functools.partial(_encode_wav, first),
+            fingerprints=reader.fingerprints.get((path, line_number), b""),
         )
 
 

@@ -184,8 +184,8 @@ class ReviewSession:
         exclusions = [self._create_exclusion(items.pop(key)) for key in decision.excluded_keys]
         if album := decision.excluded_album:
             keys = [key for key, item in items.items() if _is_in_album(item, album)]
-            ids = frozenset[bytes]().union(*(items.pop(key).ids for key in keys))
-            exclusions.append(Exclusion(album, ids))
+            contents = (_get_contents(items.pop(key)) for key in keys)
+            exclusions.append(Exclusion(album, frozenset()).add_contents(*contents))
         if decision.restored_keys:
             self._restore_items(decision.restored_keys)
         add_decisions = functools.partial(_add_decisions, exclusions, labels)
@@ -197,7 +197,7 @@ class ReviewSession:
         self._is_outdated.set()
 
     def _create_exclusion(self, item: Item) -> Exclusion:
-        exclusion = Exclusion(item.path, item.ids)
+        exclusion = _get_contents(item)
         if not item.media_type:
             return exclusion
         files = self._stat_files([item.path])
@@ -282,6 +282,10 @@ class ReviewSession:
 def _get_key(item: Item | Exclusion) -> str:
     """An edit can move another record to the same line, so a record's key includes its content."""
     return item.path.hex() + (min(item.ids, default=b"").hex() if _is_record(item) else "")
+
+
+def _get_contents(item: Item) -> Exclusion:
+    return Exclusion(item.path, item.ids, fingerprints=item.fingerprints)
 
 
 def _is_record(item: Item | Exclusion) -> bool:

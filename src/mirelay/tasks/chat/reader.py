@@ -31,7 +31,7 @@ from mirelay.tasks.sequences.examples import (
 )
 from mirelay.tasks.sequences.options import CHAT_SUFFIXES, ChatOptions
 from mirelay.tasks.sequences.processor import read_chat_template
-from mirelay.tasks.text.edited_copies import ExcludedTextSearch, list_passage_ids
+from mirelay.tasks.text.edited_copies import compute_fingerprints, has_excluded_text
 from mirelay.tasks.text.formats import TextFormat, is_format_at_least, use_text_format
 from mirelay.tasks.text.personal_data import (
     PARAGRAPH_SKIP_REASON,
@@ -64,10 +64,9 @@ class ChatReader(ExampleReader):
         # By the id of an excluded opening: the hashes of its different continuations.
         self._branches = defaultdict[bytes, set[bytes]](set)
         self._saved_prompt_ids: set[bytes] = set()
-        self._copied_locations: set[object] = set()
 
     def _read_files(self, paths: list[Path]) -> None:
-        skipped_count, self._copied_locations = len(self.skipped_items), _find_excluded_texts(paths)
+        skipped_count = len(self.skipped_items)
         self._read_each_file(paths)
         ids = {key for key, items in self._branches.items() if len(items) > _MAX_BRANCH_COUNT}
         if ids != self._saved_prompt_ids:  # Their conversations were refused as branches.
@@ -102,7 +101,11 @@ class ChatReader(ExampleReader):
         dialogue = [item for item in messages if item.role != "system"]
         contents = [item.content.strip() for item in dialogue]
         # This records the content for an exclusion. An earlier export may pass the filters below.
-        self._check_branch(contents, _count_identifying_messages(dialogue))
+        self._store_fingerprints(contents)
+        shared_count = self._check_branch(contents, _count_identifying_messages(dialogue))
+        system = [item.content for item in messages if item.role == "system"]
+        if any(has_excluded_text("".join(p).encode()) for p in (contents[shared_count:], system)):
+            raise UnusableError(SkipReason.REVIEWED)
         self._check_text("\n".join(message.content for message in messages))
         if any(has_personal_data(message.content) for message in messages):
             raise UnusableError(f"may contain {PERSONAL_DATA}")
@@ -138,17 +141,25 @@ class ChatReader(ExampleReader):
                     return True
         return False
 
-    def _check_branch(self, contents: Sequence[str], opening_count: int | None) -> None:
-        """Refuse a conversation that shares more than a saved prompt with an excluded one."""
+    def _check_branch(self, contents: Sequence[str], opening_count: int | None) -> int:
+        """Refuse a conversation that shares more than a saved prompt with an excluded one.
+
+        Return the number of first messages that it shares.
+        """
         self._check_exclusion(contents)
-        if opening_count is None or not (excluded_ids := get_active_review().excluded_ids):
-            return
+        if not (excluded_ids := get_active_review().excluded_ids):
+            return 0
         prefixes = hash_prefixes(contents)
         count = sum(compute_content_id(b"prefix", item) in excluded_ids for item in prefixes)
-        if count >= opening_count:
+        if opening_count is not None and count >= opening_count:
             self._branches[prefixes[count - 1]].update(prefixes[count + 1 : count + 2])
             if prefixes[count - 1] not in self._saved_prompt_ids:
                 raise UnusableError(SkipReason.REVIEWED)
+        return count
+
+    def _store_fingerprints(self, parts: Sequence[str]) -> None:
+        if self.collects_fingerprints:
+            self.fingerprints[self._get_location()] = compute_fingerprints(map(str.encode, parts))
 
     def _encode_conversation(self, messages: Sequence[Message]) -> tuple[Example, bool]:
         """Also return whether `max_length` has removed a part of a reply."""
@@ -173,10 +184,9 @@ class ChatReader(ExampleReader):
     def _add_text(self, text: str) -> None:
         if not text:
             raise UnusableError(SkipReason.EMPTY)
-        if self.collects_passage_ids:
-            self.content_ids[self._get_location()] |= list_passage_ids(text.encode())
+        self._store_fingerprints([text])
         self._check_exclusion(text.splitlines())
-        if self._location in self._copied_locations:
+        if has_excluded_text(text.encode()):
             raise UnusableError(SkipReason.REVIEWED)
         self._check_text(text)
         usable_text = remove_personal_data(text)
@@ -197,21 +207,6 @@ class ChatReader(ExampleReader):
         # Neighbors share one token, because the first token of an example is not a target.
         parts = (tokens[start : start + length] for start in range(0, len(tokens) - 1, length - 1))
         return [Example(part, np.arange(len(part)) > 0) for part in parts]
-
-
-def _find_excluded_texts(paths: list[Path]) -> set[object]:
-    """Return the path and line number of each copy. The line number of a whole file is 0."""
-    search = ExcludedTextSearch()
-    for path in paths if get_active_review().excluded_ids else ():
-        with suppress(UnusableError, UnicodeError, OSError):  # The reader lists these.
-            if not has_json_records(path, text := read_text(path)):
-                search.add_file((path, 0), parse_content(text).encode())
-                continue
-            for line_number, value in iterate_json_records(text):
-                with suppress(UnusableError, UnicodeError):
-                    if "text" in (record := normalize_record(value)):
-                        search.add_file((path, line_number), parse_content(record["text"]).encode())
-    return search.find_copies()
 
 
 def _count_identifying_messages(messages: Sequence[Message]) -> int | None:

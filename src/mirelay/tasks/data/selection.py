@@ -9,6 +9,7 @@ from contextvars import ContextVar
 from pathlib import Path
 
 import msgspec
+import numpy as np
 from blake3 import blake3
 
 from mirelay.tasks.data.private_names import find_private_terms
@@ -23,11 +24,18 @@ def compute_content_id(kind: bytes, content: bytes) -> bytes:
     return blake3(kind + b"\0").update(content).digest(EXAMPLE_ID_BYTES)
 
 
+def merge_fingerprints(arrays: Iterable[bytes]) -> bytes:
+    """Return the distinct values of `arrays` in ascending order. Each has little-endian uint64."""
+    values = np.sort(np.frombuffer(b"".join(arrays), "<u8"))
+    return np.delete(values, np.flatnonzero(values[1:] == values[:-1])).tobytes()
+
+
 class Exclusion(msgspec.Struct, frozen=True):
     path: bytes
     ids: frozenset[bytes]  # Of its content, which stays excluded under any other path.
     signatures: frozenset[bytes] = frozenset()  # They match re-encoded photos and recordings.
     file_keys: frozenset[bytes] = frozenset()  # Of the files whose content is already recorded.
+    fingerprints: bytes = b""  # Of its text, from `compute_fingerprints`.
 
     def add_contents(self, *others: "Exclusion") -> "Exclusion":
         return Exclusion(
@@ -35,6 +43,7 @@ class Exclusion(msgspec.Struct, frozen=True):
             self.ids.union(*(item.ids for item in others)),
             self.signatures.union(*(item.signatures for item in others)),
             self.file_keys.union(*(item.file_keys for item in others)),
+            merge_fingerprints(item.fingerprints for item in (self, *others)),
         )
 
 
@@ -81,6 +90,11 @@ class Review(msgspec.Struct, frozen=True, dict=True):
     def excluded_signatures(self) -> frozenset[bytes]:
         items = self.exclusions + self.other_exclusions
         return frozenset[bytes]().union(*(item.signatures for item in items))
+
+    @functools.cached_property
+    def excluded_fingerprints(self) -> bytes:
+        items = self.exclusions + self.other_exclusions
+        return merge_fingerprints(item.fingerprints for item in items)
 
     def find_excluded_ancestors(self, path: bytes) -> frozenset[bytes]:
         """The result can include `path` itself."""

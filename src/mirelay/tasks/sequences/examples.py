@@ -71,7 +71,8 @@ class ExampleReader(ABC):
         self.locations: dict[bytes, tuple[bytes, int]] = {}  # Each example's path and line number.
         # By path and line number: what an exclusion of that item stores. Copies have an entry too.
         self.content_ids = defaultdict[tuple[bytes, int], set[bytes]](set)
-        self.collects_passage_ids = False  # Only an exclusion needs these 5 kB for each text.
+        self.fingerprints: dict[tuple[bytes, int], bytes] = {}
+        self.collects_fingerprints = False  # Only an exclusion needs them.
         self._byte_count, self._root, self._location = 0, Path(), (Path(), 0)
         self._tokenizer = load_tokenizer(processor_file)
         self._special_token_pattern = compile_special_tokens(self._tokenizer)
@@ -97,11 +98,13 @@ class ExampleReader(ABC):
 
     def read_contents(self, path: Path) -> Exclusion:
         """Return what excludes the content of one file. This discards all examples."""
-        self._root, self._byte_count, self.collects_passage_ids = path.parent, 0, True
+        self._root, self._byte_count, self.collects_fingerprints = path.parent, 0, True
         self.examples.clear()
         self.content_ids.clear()
+        self.fingerprints.clear()
         self._read_files([path] if path.suffix.lower() in self.suffixes else [])
-        return Exclusion(b"", frozenset[bytes]().union(*self.content_ids.values()))
+        ids = frozenset[bytes]().union(*self.content_ids.values())
+        return Exclusion(b"", ids, fingerprints=b"".join(self.fingerprints.values()))
 
     def skip_examples(self, digests: Iterable[bytes], reason: str) -> None:
         """Remove and list examples that `read_path` has added."""

@@ -9,7 +9,7 @@ import numpy as np
 
 from mirelay.tasks.photos.decoding import SkipReason
 from mirelay.tasks.photos.scanning import Scan, SkippedPath, scan_directory
-from mirelay.tasks.text.edited_copies import ExcludedTextSearch
+from mirelay.tasks.text.edited_copies import has_excluded_text
 from mirelay.tasks.text.formats import TextFormat, is_format_at_least
 from mirelay.tasks.text.passages import DUPLICATE_REASON, PassageComparison
 from mirelay.tasks.text.personal_data import PARAGRAPH_SKIP_REASON, remove_personal_data
@@ -25,11 +25,9 @@ def scan_text_files(directory: Path) -> Scan:
     """Pinned custom tasks call this, so its result depends on the active `TextFormat`."""
     uses_earlier_rules = not is_format_at_least(TextFormat.ARMORED_KEYS)
     files, skipped_paths = scan_directory(directory, (), uses_earlier_rules=uses_earlier_rules)
-    scan, search = Scan([], skipped_paths), ExcludedTextSearch()
-    reasons = [_find_exclusion(directory, file.path, search) for file in files]
-    copied_paths = search.find_copies()
-    for file, own_reason in zip(files, reasons, strict=True):
-        if reason := SkipReason.REVIEWED if file.path in copied_paths else own_reason:
+    scan = Scan([], skipped_paths)
+    for file in files:
+        if reason := _find_exclusion(directory, file.path):
             scan.skipped_paths.append(SkippedPath(file.path, reason))
         else:
             scan.files.append(file)
@@ -67,7 +65,7 @@ def _find_duplicates(contents: Mapping[bytes, bytes]) -> list[bytes]:
     return [paths[index] for index in np.unique(np.arange(len(paths)).repeat(counts)[is_duplicate])]
 
 
-def _find_exclusion(directory: Path, name: bytes, search: ExcludedTextSearch) -> SkipReason | None:
+def _find_exclusion(directory: Path, name: bytes) -> SkipReason | None:
     if (path := directory / os.fsdecode(name)).suffix.lower() not in TEXT_SUFFIXES:
         return SkipReason.NOT_TEXT
     try:
@@ -76,5 +74,6 @@ def _find_exclusion(directory: Path, name: bytes, search: ExcludedTextSearch) ->
             content = file.read(size_bytes)
     except OSError:
         return SkipReason.UNREADABLE
-    search.add_file(name, content)
+    if has_excluded_text(content):
+        return SkipReason.REVIEWED
     return SkipReason.SECRET if has_encoded_secret(content) else None

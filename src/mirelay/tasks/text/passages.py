@@ -1,6 +1,7 @@
 """Finds used text at any offset, so that it stays used after an edit (journal/used-text.md)."""
 
 import functools
+import itertools
 import string
 from collections.abc import Iterable, Iterator
 
@@ -35,16 +36,23 @@ class PassageIndex:
         for passage in passages:
             stream += normalize_passage(passage)
             stops.append(len(stream))
+        self.text_length = len(stream)
         stream += bytes(max(window_length - len(stream), 0))
         self._offsets, self._window_length = np.array(stops), window_length
         self.window_count = len(stream) - window_length + 1
         self._words = np.ndarray((len(stream) - _WORD_BYTES + 1,), "<u8", stream, strides=(1,))
 
-    def compute_hashes(self, window_count: int) -> NDArray[np.uint64]:
-        """Return a row for each passage. The windows of a short one include its neighbors' text."""
-        return self._hash_windows(self._compute_starts(window_count))
+    def compute_strided_hashes(self, stride: int) -> NDArray[np.uint64]:
+        """Hash each passage's first and last window, and every `stride`th one between them."""
+        starts = [np.zeros(0, np.int64)]
+        for start, stop in itertools.pairwise(self._offsets.tolist()):
+            if stop > start:
+                last = stop - self._window_length
+                starts += [np.arange(start, max(last, start + 1), stride), np.array([last])]
+        return self._hash_windows(np.concatenate(starts).clip(0, self.window_count - 1))
 
     def _compute_starts(self, window_count: int) -> Indices:
+        """Return a row for each passage. The windows of a short one include its neighbors' text."""
         first, last = self._offsets[:-1], self._offsets[1:] - self._window_length
         starts = np.linspace(first, last, window_count, axis=1).astype(np.int64)
         return starts.clip(0, self.window_count - 1)
