@@ -94,6 +94,7 @@ A class has about 10 secret examples, and honest skewed turns also move single c
 A preconditioned turn with several updates is scaled to the cap, where the penalty on its norm uses 1.8 of the 2.2 standard errors that the slope may lack. As the true slope tends to 0 near a plateau,
 that refuses 35% of such turns, without any evaluation. A `next-byte` network with `whitened-muon` and 1,024 examples a turn refused 311 of 808, and 5% with its default, Muon. Large photo collections
 late in a chain probably suffer too. Passing these turns on to the test at the midpoint [did not help](bugs/F1580-refusals-at-the-cap.md), and admitted more averaging.
+The stock client now stops at one reference norm, which removes over half of these refusals.
 
 ## The serial path
 

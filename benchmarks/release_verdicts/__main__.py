@@ -36,7 +36,7 @@ WORKLOADS = {  # The slowest start first.
     "photos": Workload(2, 48, 1),
     "chat": Workload(2, 48, 1),
     "many-classes": Workload(2, 120, 2),
-    "mlp": Workload(3, 220, 4),
+    "mlp": Workload(4, 220, 4),
 }
 
 

@@ -26,7 +26,9 @@ def format_tables(release, current):
 
 def summarize_chains(chains):
     """Return the text of each row. A strategy has accepted/submitted, pay and damage."""
-    honest = _select_turns(chains, HONEST_LABELS)
+    # The two chains of a seed have equal turns until a cheater affects one. Those count once.
+    turns = _select_turns(chains, HONEST_LABELS)
+    honest = [*{(x["size"], x["norm_ratio"], x["outcome"]): x for x in turns}.values()]
     attacked = [item for item in chains if item["job"].get("cheaters")]
     probed = [item for item in chains if not item["job"].get("cheaters")]
     rows = {

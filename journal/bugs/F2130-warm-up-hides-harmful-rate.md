@@ -18,6 +18,6 @@ Each cell is one offline chain of 16 honest AdamW turns of 200 steps on the test
 **Left as it is.** The search for a rate and the 16 reference steps of `measure_limits` keep the whole warm-up. So honest turns have 8 to 10 reference norms instead of 2.
 The remaining refusals also occur without a long warm-up ([F1581](F1580-refusals-at-the-cap.md)).
 
-**Cost.** `init` and `network recipe` now refuse a specified rate that passed only because of its warm-up.
+**Cost.** `init` and `network set-recipe` now refuse a specified rate that passed only because of its warm-up.
 
 **Test.** `test_long_warm_up_hides_no_harmful_rate` in `tests/validation/test_rate_limit.py`.

@@ -6,8 +6,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from mirelay.operator.genesis.handoff_budget import _MIN_CENTIBITS
+from mirelay.validation.public_limits import derive_client_limits
 from mirelay.validation.rate_steering import steer_recipe
-from mirelay.validation.references import MAX_NORM_RATIO
 from mirelay.validation.undo import subtract_delta
 from tests.support.known_bugs import expect_failure
 from tests.validation.growing_chain import PRECONDITIONED_FIELDS, GrowingChain
@@ -36,11 +36,12 @@ def test_few_honest_turns_are_refused():
         assert refusal_count <= 0.02 * 6 * 36
 
 
-@expect_failure("F1580: the penalty at the cap leaves no margin for a slope near 0")
+@expect_failure("F1580: about 5% of the turns at the reference norm have a negative slope")
 def test_few_preconditioned_turns_are_refused_near_a_plateau():
     fields = PRECONDITIONED_FIELDS | {"learning_rate": 1.0}
-    results = GrowingChain(80, dataset_type=NoisyDataset, **fields).honest_results
-    assert count_refusals(results) <= 0.03 * len(results)
+    for seed_offset in range(0, 8000, 1000):  # One chain passes now and then.
+        results = GrowingChain(80, seed_offset, dataset_type=NoisyDataset, **fields).honest_results
+        assert count_refusals(results) <= 0.03 * len(results)
 
 
 @expect_failure("F71: the slope of so small a turn is within the score's noise")
@@ -82,8 +83,10 @@ def test_direction_of_steering_does_not_depend_on_the_sample():
 
 @expect_failure("F1812: a reference turn has one update, whatever the size of a turn")
 def test_typical_preconditioned_turn_is_not_scaled_down_to_the_cap():
-    results = GrowingChain(12, **PRECONDITIONED_FIELDS).honest_results
-    assert statistics.median(result.norm_ratio for result in results) < 0.85 * MAX_NORM_RATIO
+    chain = GrowingChain(12, **PRECONDITIONED_FIELDS)
+    limits = derive_client_limits(chain.limits, chain.recipe)
+    median = statistics.median(result.norm_ratio for result in chain.honest_results)
+    assert median < 0.85 * limits.max_norm / limits.reference_norm
 
 
 @expect_failure("F1812: later turns have adapted to the delta that an undo subtracts")

@@ -62,7 +62,7 @@ from mirelay.validation.public_checks import (
     measure_delta,
     shrink_child,
 )
-from mirelay.validation.public_limits import GateLimits, adapt_limits
+from mirelay.validation.public_limits import GateLimits, adapt_limits, derive_client_limits
 from mirelay.validation.turn_settings import load_turn_settings
 from mirelay.weights.model_weights import Weights
 from mirelay.weights.segment import get_minimum_segment_size, get_turn_byte_budget
@@ -81,6 +81,7 @@ class Trainer:
     recipe: RecipeSettings
     limits: GateLimits
     has_doubtful_labels = False  # According to the latest `check_result`.
+    uses_client_limits = True  # With False, a delta may reach the gate's `max_norm`.
     # These exist from `start_session` to `discard_turn`.
     session: TrainingSession
     base: HeldVersion  # On which the session started or was last rebased.
@@ -317,6 +318,8 @@ class Trainer:
     def check_result(self, result: EncodedTurn) -> EncodedTurn:
         """Return `result`, or a smaller delta, which no public check of the gate can reject."""
         limits = adapt_limits(self.limits, self.recipe, self.base.version)
+        if self.uses_client_limits:
+            limits = derive_client_limits(limits, self.recipe)
         parent, shrink_count = self.base.weights, 0
         while True:
             delta = measure_delta(self.metric, parent, self._child)

@@ -86,6 +86,17 @@ def adapt_limits(limits: GateLimits, recipe: RecipeSettings, parent_version: int
     )
 
 
+def derive_client_limits(limits: GateLimits, recipe: RecipeSettings) -> GateLimits:
+    """Lower `max_norm` to `reference_norm` under a steered rate. Validators do not enforce this.
+
+    At `max_norm` the gate requires a clearly positive slope, which an honest turn near a plateau
+    often lacks (journal/bugs/F1580-refusals-at-the-cap.md).
+    """
+    if not (recipe.is_preconditioned and recipe.epsilon is None and limits.has_reference):
+        return limits
+    return msgspec.structs.replace(limits, max_norm=min(limits.max_norm, limits.reference_norm))
+
+
 def encode_limits(limits: GateLimits) -> str:
     return msgspec.json.encode(limits, order="sorted").decode()
 

@@ -21,7 +21,12 @@ from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.delta_history import DeltaHistory
 from mirelay.validation.findings import EXCESS_REASON_CODES, Finding, ReasonCode
 from mirelay.validation.public_checks import Delta, check_public_limits, measure_delta, shrink_child
-from mirelay.validation.public_limits import GateLimits, adapt_limits, decode_limits
+from mirelay.validation.public_limits import (
+    GateLimits,
+    adapt_limits,
+    decode_limits,
+    derive_client_limits,
+)
 from mirelay.validation.recent_copies import COPY_VERSION_COUNT
 from mirelay.validation.scoring import measure_turn
 from mirelay.validation.secret_checks import SecretChecker
@@ -108,7 +113,7 @@ class OfflineChain:
             step_budget, self.limits.max_step_count, recipe.count_max_steps(len(indices))
         )
         interval_count = math.ceil(self.parameters.pipeline_depth * step_count / step_budget)
-        return train_recipe_turn(
+        trained = train_recipe_turn(
             self.runner,
             recipe,
             self.versions[-interval_count:],
@@ -119,6 +124,7 @@ class OfflineChain:
             seed=seed,
             step_count=step_count,
         )
+        return self._apply_client_limits(trained)
 
     def submit_child(self, trained: Weights, is_probe: bool = False) -> TurnResult:
         """A probe is judged and priced, but has no effect on the chain."""
@@ -149,6 +155,19 @@ class OfflineChain:
         self._samples.append(self._checker.copy_detector.sample_weights(child))
         self._history.add_version(self.head_version)
         self._history.add_sketch(self.head_version, self._history.create_sketch(self.metric, delta))
+
+    def _apply_client_limits(self, trained: Weights) -> Weights:
+        """`submit_child` applies only the gate's limits, because cheaters use it too."""
+        parent, limits = self.versions[-1], derive_client_limits(self.limits, self.recipe)
+        if limits == self.limits:
+            return trained
+        try:
+            child = encode_turn(parent, "0" * 64, 1, trained, self.parameters.bits_per_parameter)[1]
+        except SegmentError:
+            return trained
+        delta = measure_delta(self.metric, parent, child)
+        is_excessive = delta.norm > limits.max_norm
+        return shrink_child(limits, parent, child, delta) if is_excessive else trained
 
     def _encode_child(self, child: Weights) -> tuple[Weights, Delta, Finding | None]:
         """Apply the codec and the stock client's self-check."""
