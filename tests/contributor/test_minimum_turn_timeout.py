@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from mirelay.cli.network import control
 from mirelay.operator.administration import Operator
+from mirelay.operator.configuration.minimum_turn import save_minimum_turn_ms
 from mirelay.operator.genesis import timing
 from mirelay.operator.genesis.creation import create_initial_model
 from mirelay.protocol.config_files import ConfigError
@@ -92,6 +93,7 @@ async def test_repeated_activation_extends_a_timeout_that_an_interruption_left(
     network, monkeypatch
 ):
     """F1927"""
+    save_minimum_turn_ms(network.operator.directory, 0)  # An earlier release has measured none.
     monkeypatch.setattr(
         control, "fit_earlier_timeout", lambda item, *_: replace(item, turn_timeout_ms=5_000_000)
     )
@@ -100,8 +102,19 @@ async def test_repeated_activation_extends_a_timeout_that_an_interruption_left(
     assert await fetch_timeout_ms(network) == 5_000_000
 
 
+async def test_activation_keeps_a_timeout_that_init_has_measured(network, monkeypatch):
+    """F2147"""
+    monkeypatch.setattr(
+        control, "fit_earlier_timeout", lambda item, *_: replace(item, turn_timeout_ms=5_000_000)
+    )
+    save_minimum_turn_ms(network.operator.directory, 100)
+    await inspect.unwrap(control.activate_rules.callback)(network.operator, ())
+    assert await fetch_timeout_ms(network) < 5_000_000
+
+
 async def test_activation_times_the_steps_by_the_calibrated_duration(network, monkeypatch):
     """F2110: a lower `turn_duration_ms` makes no step faster."""
+    save_minimum_turn_ms(network.operator.directory, 0)  # An earlier release has measured none.
     parameters = await network.operator.fetch_parameters()
     step_ms = parameters.turn_duration_ms / 32
     lowered = replace(parameters, turn_duration_ms=1000, turn_timeout_ms=2000)

@@ -1,8 +1,11 @@
 """Processes whose code differs, in one network."""
 
+from unittest.mock import AsyncMock
+
 import pytest
 
 from mirelay.client import network_client
+from mirelay.operator import administration
 from mirelay.operator.monitoring.diagnosis import list_findings
 from mirelay.operator.monitoring.health import fetch_network_health
 from mirelay.protocol import reasons, rules_versions
@@ -85,6 +88,23 @@ async def test_activation_waits_for_every_process_and_then_refuses_old_ones(netw
     async with create_validator_client(configs[0], None) as client:
         with pytest.raises(RequestError, match="Upgrade Mirelay"):
             await client.poll_job()
+
+
+async def test_activation_never_exempts_a_leader_that_lacks_the_rules(network, monkeypatch):
+    """F2144: the command checks that too, because a leader of 0.4.0 does not."""
+    next_version = MAX_RULES_VERSION + 1
+    health = await wait_for_health(network)
+    (leader_id,) = (item.replica_id for item in health.replicas if item.status.is_leader)
+    exempt_members = (f"replica-{leader_id}", "validator-0")
+    with pytest.raises(RequestError, match=f"replica {leader_id} supports up to"):
+        request = ActivateRules(next_version, exempt_members)
+        await network.client.submit_request(network.operator.key, request)
+    monkeypatch.setattr(administration, "MAX_RULES_VERSION", next_version)
+    with pytest.raises(ValueError, match="Upgrade or stop it"):
+        await network.operator.activate_rules(exempt_members)
+    monkeypatch.setattr(administration, "fetch_replica_health", AsyncMock(return_value=[]))
+    with pytest.raises(ValueError, match="No reachable replica leads"):
+        await network.operator.activate_rules(exempt_members)
 
 
 async def test_activation_ignores_the_report_of_an_offline_member(network, monkeypatch):

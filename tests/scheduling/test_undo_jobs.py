@@ -24,3 +24,22 @@ def test_repeated_job_gets_the_changed_terms(rules_version, change):
     job = table.take_job(0, 1, [JobKind.UNDO])
     driver.report_undo(subject_hash=compute_subject_hash(job.turn, job.undo))
     assert driver.state.head.inverted_version == 2
+
+
+def test_failed_undo_goes_to_another_validator():
+    """F2145: one that stays online without taking it delays the undo only for the reservation."""
+    driver = LedgerDriver.create_funded()
+    for _ in range(3):
+        driver.complete_turn(driver.add_account())
+    driver.undo_version(2)
+    table = JobTable(driver.state)
+
+    def poll_job(validator_index, time_ms=0):
+        table.record_poll(validator_index, None, time_ms)
+        return table.take_job(validator_index, time_ms, [JobKind.UNDO]) is not None
+
+    assert [poll_job(0), poll_job(0), poll_job(1)] == [True, True, False]
+    assert [poll_job(index) for index in (0, 1, 1, 1)] == [False, True, True, True]
+    assert not poll_job(1)
+    table.record_poll(0, None, time_ms := driver.state.parameters.gate_timeout_ms // 2)
+    assert poll_job(1, time_ms)

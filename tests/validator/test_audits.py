@@ -9,6 +9,7 @@ from mirelay.client.errors import NetworkUnavailableError
 from mirelay.ledger import lineage
 from mirelay.tasks.training.recipe import RecipeSettings
 from mirelay.validation import delta_history
+from tests.support.known_bugs import expect_failure
 from tests.validator.random_chain import RandomChain
 
 
@@ -51,6 +52,31 @@ async def test_history_keeps_only_the_newest_directions(chain, monkeypatch):
         )
         assert database.execute(query).fetchone() == (20, 100)
     assert await chain.score_delta(auditor, deltas[0]) == 0
+
+
+async def test_lagging_audits_replay_no_version_again(chain, monkeypatch):
+    """F2146"""
+    monkeypatch.setattr(delta_history, "_KEPT_DIRECTION_COUNT", 20)
+    monkeypatch.setattr(delta_history, "_COMPARED_VERSION_COUNT", 16)
+    chain.append_versions(100)
+    await chain.start_auditor()
+    for parent_version in 50, 51:
+        chain.append_versions(1)
+        await chain.recorder.record_versions(chain.state.head.version, chain.metric)
+        chain.read_versions.clear()
+        await chain.recorder.prepare_audit(parent_version, chain.metric)
+    assert set(chain.read_versions) <= {50, 51}
+
+
+@expect_failure("F2148: an audit waits for the directions of all undone versions")
+async def test_audit_after_a_deep_revert_replays_no_old_version(chain, monkeypatch):
+    monkeypatch.setattr(delta_history, "_KEPT_DIRECTION_COUNT", 20)
+    chain.append_versions(100)
+    auditor = await chain.start_auditor()
+    chain.revert_version(2)
+    chain.read_versions.clear()
+    await chain.score_delta(auditor, chain.draw_delta())
+    assert len(set(chain.read_versions)) < 20
 
 
 @pytest.mark.parametrize("kept_count", [20, 1000])

@@ -64,7 +64,7 @@ from mirelay.protocol.commands import (
 )
 from mirelay.protocol.config_files import ConfigError, check_keys, load_config
 from mirelay.protocol.enrollment import Enrollment, Sponsorship
-from mirelay.protocol.network import Member, Parameters, RecipeRecord
+from mirelay.protocol.network import Member, Parameters, RecipeRecord, Role
 from mirelay.protocol.records import Archive, Receipt
 from mirelay.protocol.rules_versions import (
     MAX_RULES_VERSION,
@@ -328,8 +328,27 @@ class Operator:
 
     async def activate_rules(self, exempt_members: tuple[str, ...] = ()) -> Receipt:
         """Switch to this release's rules. Every member that is not exempt must support them."""
+        if any(name.startswith(Role.REPLICA) for name in exempt_members):
+            await self._require_upgraded_leader()
         request = ActivateRules(MAX_RULES_VERSION, exempt_members or msgspec.UNSET)
         return await self._submit_request(request)
+
+    async def _require_upgraded_leader(self) -> None:
+        """An exempt leader of an earlier release would commit entries that no release can apply."""
+        async with self.connect() as client:
+            replicas = await fetch_replica_health(client, range(client.replica_count))
+        statuses = [item.status for item in replicas if item.status is not None]
+        for status in statuses:
+            if status.max_rules_version < MAX_RULES_VERSION:
+                raise ValueError(
+                    f"Replica {status.replica_id} runs with max_rules_version="
+                    f"{status.max_rules_version}. Upgrade or stop it, and repeat this command."
+                )
+        if not any(status.is_leader for status in statuses):
+            raise ValueError(
+                "No reachable replica leads, so the leader's release is unknown. Stop each exempt "
+                "replica, and repeat this command."
+            )
 
     async def set_excluded(self, account_id: str, is_excluded: bool, explanation: str) -> Receipt:
         account_id = account_id.strip().lower()

@@ -75,7 +75,9 @@ class RulesSupport:
                 f"rules_version={rules_version}. Exempt fewer replicas.",
             )
         problems = []
-        for member in (item for name, item in members.items() if name not in exempt_members):
+        # The leader would go on to decide entries under rules that it lacks.
+        skipped_names = set(exempt_members) - {f"{Role.REPLICA}-{self._leader_id}"}
+        for member in (item for name, item in members.items() if name not in skipped_names):
             if (max_version := self._max_versions.get(member)) is None:
                 problems.append(f"{member.role} {member.index} has not reported to the leader")
             elif max_version < rules_version:

@@ -37,7 +37,6 @@ _MAX_VOIDED_TURN_COUNT = 16  # In one entry.
 # In turn durations. The reference turns of a challenge take up to 8 at the calibrated speed.
 _TRAINING_TIMEOUT_TURN_COUNT = 32
 _ALL_KINDS = tuple(JobKind)
-_RESERVATIONS_MS = {JobKind.GATE: GATE_RESERVATION_MS, JobKind.UNDO: 0}
 
 
 @dataclass(slots=True)
@@ -162,11 +161,14 @@ class JobTable:
         indexes = self.list_online_validators(time_ms) | {validator_index}
         if suspicion := _get_unconfirmed_finding(job):
             indexes = {item for item in indexes if can_confirm(state, job.turn, suspicion, item)}
-        reservation_ms = _RESERVATIONS_MS.get(
-            job.kind, state.get_terms(job.turn).gate_timeout_ms // 2
-        )
+        reservation_ms = state.get_terms(job.turn).gate_timeout_ms // 2
+        if job.kind is JobKind.GATE:
+            reservation_ms = GATE_RESERVATION_MS
         if time_ms - job_state.changed_ms >= reservation_ms:
             return validator_index in indexes
+        if job.kind is JobKind.UNDO:  # Otherwise one that fails quickly would always take it again.
+            counts = job_state.claim_counts
+            return counts[validator_index] == min(counts[index] for index in indexes)
         gate_indexes, auditors = self._find_recent_validators()
         audit_indexes = {auditors[max(auditors)]} if auditors else set()
         if job.kind is JobKind.AUDIT and time_ms - self._start_ms < _VALIDATOR_TIMEOUT_MS:

@@ -55,6 +55,7 @@ class DeltaHistory:
 
     def __init__(self, parameter_count: int, seed: int, path: Path | str = ":memory:") -> None:
         self.max_basis_size = parameter_count // _PARAMETERS_PER_DIRECTION
+        self.audit_lag = 0  # In versions. That many further directions are kept.
         self._database = sqlite3.connect(
             path, isolation_level=None, check_same_thread=False, cached_statements=0
         )
@@ -120,7 +121,7 @@ class DeltaHistory:
         self._database.execute(
             "DELETE FROM directions WHERE version <= ? "
             "AND version NOT IN (SELECT version FROM deltas WHERE is_undone = 1)",
-            (version - _KEPT_DIRECTION_COUNT,),
+            (version - self.audit_lag - _KEPT_DIRECTION_COUNT,),
         )
 
     def mark_undone(self, first_version: int, last_version: int, undoing_version: int) -> None:

@@ -37,7 +37,7 @@ class Auditor:
 
         Another validator may have read it. If none has, waiting would stop the chain.
         """
-        await self._recorder.record_versions(turn.parent_version, metric)
+        await self._recorder.prepare_audit(turn.parent_version, metric)
         with self._recorder.open_history(metric) as history:
             versions = history.list_incomplete_versions(turn.parent_version)
         if versions and turn.turn_id not in self._declined_turn_ids:
@@ -55,7 +55,7 @@ class Auditor:
         recipe: RecipeSettings | None = None,
     ) -> ReportAudit:
         """`versions` are the turn's parent and child."""
-        await self._recorder.record_versions(turn.parent_version, metric)
+        await self._recorder.prepare_audit(turn.parent_version, metric)
         with self._recorder.open_history(metric) as history:
             unread = [
                 item for item in history.list_unread_versions() if item <= turn.parent_version

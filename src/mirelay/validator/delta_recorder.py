@@ -66,6 +66,13 @@ class DeltaRecorder:
                 finally:
                     self._pending_count = 0
 
+    async def prepare_audit(self, parent_version: int, metric: Metric) -> None:
+        """Also keep these directions while the head advances, since the next audits need them."""
+        with self.open_history(metric) as history:
+            last_version, _ = history.find_last_version() or (0, "")
+            history.audit_lag = max(last_version - parent_version, 0)
+        await self.record_versions(parent_version, metric)
+
     async def record_undone_versions(self, last_version: int, metric: Metric) -> bool:
         """Return whether any exists, and read what `UndoneCopyTest` needs, ahead of a replay."""
         await self._index_versions(last_version, metric)

@@ -18,7 +18,7 @@ from mirelay.cli.network.options import (
 )
 from mirelay.cli.restore_text import print_restore
 from mirelay.operator.administration import Operator
-from mirelay.operator.configuration.minimum_turn import fit_earlier_timeout
+from mirelay.operator.configuration.minimum_turn import fit_earlier_timeout, load_minimum_turn_ms
 from mirelay.protocol.rules_versions import MAX_RULES_VERSION
 
 
@@ -71,6 +71,8 @@ async def activate_rules(operator: Operator, exempt_members: tuple[str, ...]) ->
         receipt = await operator.activate_rules(exempt_members)
         output = describe_receipt(f"Activated rules version {MAX_RULES_VERSION}", receipt)
     result, lines = output
+    if load_minimum_turn_ms(operator.directory):  # `init` has measured the timeout.
+        return output
     # Also for a repeated command, because the first may have been interrupted here.
     parameters = await operator.fetch_parameters()
     if (fitted := fit_earlier_timeout(parameters, record, genesis_turn_ms)) != parameters:

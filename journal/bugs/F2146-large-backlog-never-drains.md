@@ -1,0 +1,14 @@
+# F2146: with `max_audit_backlog` far above 64, a backlog never drained
+
+**Found by** an independent, model-run test of the core, at 922eb0e7. Release 0.4.0 has it too.
+
+**Symptom.** With 250 unaudited turns, an audit took 6.0 s instead of 0.8, and 90 s added 14 versions instead of 87.
+
+**Cause.** An audit compares the 448 versions before its parent, and each new head deleted the directions that were 512 behind it. So every audit
+replayed the difference.
+
+**Fix.** The history also keeps as many directions as the latest audit lagged.
+
+**Cost.** 131 kB of disk for each version of lag.
+
+**Test.** `validator/test_audits.py::test_lagging_audits_replay_no_version_again`
