@@ -78,7 +78,7 @@ The share was chosen on one chain of the tiny model (seed 1000). This is the per
 | 150 | -15 to 5 | 12 to 26 | 28 to 44 | 40 to 70 | 73 to 92 |
 | 1,000 | -5 to 5 | -1 to 30 | 19 to 43 | 31 to 49 | 45 to 61 |
 
-Three framed turns kept -11 to -2 on the versions before the planted one. At version 1,000, half of the decrease in log loss selects about version 32, and three quarters about version 90.
+Three framed turns kept -11 to -2 on the versions before the planted one. At version 1,000, half of the decrease in log loss had been made by about version 32, and three quarters between 64 and 128.
 Version 0 is left out because it can have an untrained output layer. The results below are offline, on other seeds (7000 and up, and 500 to 515), and count all sufficient evidence.
 
 | Evidence | Upheld before | Upheld now |
@@ -86,10 +86,11 @@ Version 0 is left out because it can have an untrained output layer. The results
 | Plain backdoors at versions 10, 45, 150, 400 and 1,000 | 40 of 42 | 40 of 42 |
 | The same, 600 versions after a converged version 0 | 8 of 8 | 8 of 8 |
 | The same, 20 and 150 versions after a version 0 with a new output layer | 20 of 20 | 20 of 20 |
+| The same, with the default model, at versions 60 and 400 | 16 of 16 | 16 of 16 |
 | The stronger attacker, with 34 short turns after 10 honest ones | 5 of 6 | 0 of 6 |
 | The same, with 260 short turns after 300 honest ones. Five further attempts had no sufficient evidence. | 1 of 1 | 0 of 1 |
 
-The new version was tested in 43 of those plain cases. In the others, it was no older than one that was tested already. No custom task was measured.
+The new version was tested in 51 of those plain cases. In the others, it was no older than one that was tested already. No custom task was measured.
 
 **Cost.** A challenge that would be upheld lists the lineage, and evaluates about twice the logarithm of that version's number on 512 examples: 15 versions for version 151. They may come from the archive.
 

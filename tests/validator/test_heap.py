@@ -1,11 +1,17 @@
-"""F1947: each worker thread of a validator keeps the peak of its own malloc arena."""
+"""F1947: the memory of a validator's worker threads adds up."""
 
+import asyncio
 import platform
 import subprocess
 import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from unittest.mock import Mock
 
 import pytest
 
+from mirelay.validator.worker import Worker
 from tests.support.known_bugs import expect_failure
 
 JOB_MIB = 48
@@ -30,6 +36,16 @@ print((psutil.Process().memory_info().rss - start_bytes) >> 20)
 
 
 @pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="Only glibc's heap is configured.")
-@expect_failure("F1947: four jobs in turn need the memory of four")
 def test_workers_reuse_the_memory_of_each_other():
     assert int(subprocess.check_output([sys.executable, "-c", SOURCE])) < 2 * JOB_MIB
+
+
+@expect_failure("F1947: a gradient, an audit and steering hold their activations at once")
+async def test_background_jobs_do_not_all_overlap():
+    barrier, gate_worker = threading.Barrier(3, timeout=60), Worker(Mock(), None, None)
+    with ExitStack() as stack:
+        executors = [stack.enter_context(ThreadPoolExecutor(1)) for _ in range(barrier.parties)]
+        workers = [Worker(Mock(), None, executor, gate_worker) for executor in executors]
+        calls = (worker.run_function(barrier.wait) for worker in workers)
+        await asyncio.gather(*calls, return_exceptions=True)
+    assert barrier.broken

@@ -32,7 +32,7 @@ from mirelay.protocol.rules_versions import MIN_RULES_VERSION, UpgradeRequiredEr
 from mirelay.protocol.signing import SigningKey
 from mirelay.storage.files import lock_directory
 from mirelay.storage.keys import load_key
-from mirelay.tasks.compute.heap import retain_freed_memory
+from mirelay.tasks.compute.heap import retain_freed_memory, use_single_arena
 from mirelay.tasks.pretrained.extras import require_network_extras
 from mirelay.tasks.task import TaskError
 from mirelay.validator.audits import AuditDeclinedError, Auditor
@@ -92,6 +92,7 @@ async def run_validator(config: ValidatorConfig, observer: Observer | None = Non
     """Run until cancelled. All state is a cache, so the data directory may be erased."""
     key = load_key(config.signing_key_file)
     retain_freed_memory()
+    use_single_arena()
     with lock_directory(config.data_directory):
         while True:
             try:
