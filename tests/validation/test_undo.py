@@ -1,6 +1,7 @@
 """The share and the check of an inverse, on a loss that is the squared distance to zero."""
 
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
@@ -9,6 +10,7 @@ from mirelay.client.lineage_mean import LineageMean
 from mirelay.protocol.api import NO_TURN_ID, UndoTerms
 from mirelay.protocol.records import Version
 from mirelay.validation.undo import create_inverse, subtract_delta
+from mirelay.validator import undo
 from mirelay.weights.manifest import Manifest, TensorRole, TensorSpec
 from mirelay.weights.model_weights import Weights
 from mirelay.weights.segment import create_child
@@ -93,6 +95,27 @@ def test_share_without_any_finite_loss_is_not_selected():
 def test_buffer_returns_only_if_no_later_turn_has_replaced_it(head_buffer, expected):
     versions = [create_weights(0, 0, buffer) for buffer in (head_buffer, 1, 2)]
     assert subtract_delta(*versions, 1).buffers["buffer"] == expected
+
+
+async def test_buffer_does_not_return_to_an_undone_parent(monkeypatch):
+    """F2149: version 3 has undone version 1, and version 2 is undone now."""
+    weights = [create_weights(0, 0, buffer) for buffer in (10, 11, 12, 12)]
+    records = [Version(index, None, item.compute_hash()) for index, item in enumerate(weights)]
+    records[3] = Version(3, 2, records[3].weights_hash, inverted_version=1)
+    client, reader, worker = AsyncMock(), AsyncMock(), AsyncMock(secret_data=range(1024))
+    client.get_versions.side_effect = lambda start, count: records[start : start + count]
+    reader.get_weights.side_effect = lambda index, _: SimpleNamespace(weights=weights[index])
+    worker.run_function.side_effect = lambda function, *arguments: function(*arguments)
+    worker.create_generator = lambda *_: np.random.default_rng(0)
+    monkeypatch.setattr(undo, "run_without_raising_examples", lambda *items: items[-1](items[1]))
+    monkeypatch.setattr(undo, "compute_subject_hash", lambda *_: "")
+    monkeypatch.setattr(undo, "upload_segment", AsyncMock())
+    turn, terms = (
+        SimpleNamespace(turn_id=2, parent_version=1),
+        UndoTerms(records[3], 100, 100, False),
+    )
+    report = await undo.undo_turn(client, None, worker, reader, turn, terms)
+    assert report.weights_hash == weights[0].compute_hash()
 
 
 def test_mean_lacks_the_parameters_and_the_buffer_of_an_undone_turn():

@@ -1,5 +1,6 @@
 """Subtracts one turn's delta from a later head, and checks the result (journal/undo.md)."""
 
+import dataclasses
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -35,20 +36,22 @@ def create_inverse(
     parent: Weights,
     child: Weights,
     generator: np.random.Generator,
+    ancestor: Weights | None = None,
 ) -> CheckedInverse | None:
     """Return `head` without a share of `child - parent`, or None to restore `parent` instead.
 
     A restore discards all later turns for good, so `parent` must be clearly better than both the
-    result and `head`.
+    result and `head`. If `parent` is undone itself, buffers return to `ancestor` instead.
     """
+    base = parent if ancestor is None else dataclasses.replace(parent, buffers=ancestor.buffers)
     indices = generator.permutation(len(secret_data))
     percent = terms.max_percent
     if terms.min_percent < percent:
         percents = np.linspace(percent, terms.min_percent, _SHARE_COUNT, dtype=int).tolist()
-        candidates = (subtract_delta(head, parent, child, item / 100) for item in percents)
+        candidates = (subtract_delta(head, base, child, item / 100) for item in percents)
         losses = _compare_losses(runner, secret_data, indices[-_SEARCH_EXAMPLE_COUNT:], candidates)
         percent = percents[losses.sum(axis=1).argmin()]
-    target = subtract_delta(head, parent, child, percent / 100)
+    target = subtract_delta(head, base, child, percent / 100)
     segments, weights = encode_turn(
         head, terms.head.weights_hash, NO_TURN_ID, target, _BITS_PER_PARAMETER
     )

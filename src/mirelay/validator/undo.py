@@ -1,13 +1,14 @@
 """Runs an undo job. Submissions wait for it, so it uses the thread of the gates."""
 
+import numpy as np
 from msgspec.structs import replace
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.transfers import upload_segment
-from mirelay.protocol.api import NO_TURN_ID, UndoTerms
+from mirelay.protocol.api import MAX_PAGE_SIZE, NO_TURN_ID, UndoTerms
 from mirelay.protocol.commands import ReportUndo
 from mirelay.protocol.reasons import Reason
-from mirelay.protocol.records import Turn
+from mirelay.protocol.records import Turn, Version
 from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.validation.raising_examples import run_without_raising_examples
@@ -29,6 +30,14 @@ async def undo_turn(
         (await reader.get_weights(record.version, record.weights_hash)).weights
         for record in (*await client.get_versions(turn.parent_version, 2), head)
     ]
+    ancestor = None
+    if any(
+        np.array_equal(buffer, head_weights.buffers[name])
+        and not np.array_equal(buffer, parent.buffers[name])
+        for name, buffer in child.buffers.items()
+    ):
+        record = await _find_kept_ancestor(client, turn.parent_version, head.version)
+        ancestor = (await reader.get_weights(record.version, record.weights_hash)).weights
     runner, generator = worker.runner, worker.create_generator("undo", turn.turn_id)
     inverse = await worker.run_function(
         run_without_raising_examples,
@@ -36,7 +45,7 @@ async def undo_turn(
         worker.secret_data,
         [head_weights, parent],
         lambda dataset: create_inverse(
-            runner, dataset, terms, head_weights, parent, child, generator
+            runner, dataset, terms, head_weights, parent, child, generator, ancestor
         ),
     )
     subject_hash = compute_subject_hash(turn, terms)
@@ -51,3 +60,14 @@ async def undo_turn(
     return replace(
         report, percent=inverse.percent, segments=tuple(segments), weights_hash=weights_hash
     )
+
+
+async def _find_kept_ancestor(client: NetworkClient, version: int, head_version: int) -> Version:
+    """Return `version`, or its nearest ancestor that no inverse up to the head has undone."""
+    inverted_versions: set[int | None] = set()
+    for start in range(version + 1, head_version + 1, MAX_PAGE_SIZE):
+        page = await client.get_versions(start, min(head_version + 1 - start, MAX_PAGE_SIZE))
+        inverted_versions.update(item.inverted_version for item in page)
+    while version in inverted_versions:
+        version -= 1
+    return (await client.get_versions(version, 1))[0]
