@@ -21,7 +21,7 @@ The script omits the jobs that 0.4.0 lacked, such as a gate's reference turn, an
 
 **Fix.** A validator has one arena, like a contributor. The other rows had no lower peak, and fault their pages in again. No cost in time was measurable on the loaded machine.
 
-**Still open.** A real validator with the fix, on three cores, peaked at 6.6 GB from version 3 to 6, while a gradient, an audit and steering overlapped. Without the fix, it had reached 5.3 GB by version 3, before any steering.
+**Still open.** A real validator with the fix, on three cores, peaked at 6.6 GB from version 3 to 9, while a gradient, an audit and steering overlapped, and kept 5.2. Without the fix, it had reached 5.3 GB by version 3, before any steering.
 With a contributor, that still exceeds 8 GB. Left to try: fewer jobs at a time, which delays audits, and evaluation batches that follow the size of the activations. This model's have 128 photos, and take about 0.9 GB.
 
 **Test.** `validator/test_heap.py`, where the overlap is an expected failure.
