@@ -174,3 +174,29 @@ def test_many_excluded_records_stay_small(tmp_path):
         assert tracemalloc.get_traced_memory()[1] < 4 * count * length
     finally:
         tracemalloc.stop()
+
+
+@pytest.mark.parametrize("kind", ["utf-16", "cp1252", "tools", "weight", "no reply"])
+def test_exclusion_of_an_unusable_item_covers_its_usable_copy(specification, tmp_path, kind):
+    """F2155"""
+    generator, root = random.Random(0), tmp_path / "data"
+    root.mkdir()
+    text, system = "é" + draw_letters(generator, 400), draw_letters(generator, 900)
+    record = create_conversation("Go", text) | {"system": system}
+    records = {
+        "tools": record | {"tools": [{"name": "search"}]},
+        "weight": record | {"weight": 0},
+        "no reply": {
+            "messages": [{"role": "system", "content": system}, {"role": "user", "content": text}]
+        },
+    }
+    if kind in records:
+        write_records(root / "omit.jsonl", records[kind])
+    else:
+        (root / "omit.txt").write_text(text, kind)
+    write_item(root, "copy", "file", text, generator)
+    write_records(root / "other.jsonl", create_conversation("Hi", "Yes") | {"system": system})
+    (state := StateDirectory(tmp_path / "state")).path.mkdir()
+    confirm_selection(state, specification, root, exclude=["omit.*"])
+    refresh_selection(state, specification, root)
+    assert list_excluded_items(specification, tmp_path) == {b"copy.md"}

@@ -58,6 +58,21 @@ def parse_conversation(record: Mapping[str, Any]) -> list[Message] | None:
     return messages
 
 
+def list_record_texts(record: Mapping[str, Any]) -> list[str]:
+    """Return the strings of a record in any schema, without its system prompt."""
+    texts, pending = [], list[Any]([record])
+    while pending:
+        if isinstance(value := pending.pop(), str):
+            texts.append(value)
+        elif isinstance(value, list):
+            pending += reversed(value)
+        elif isinstance(value, Mapping):
+            role = get_first_value(fields := normalize_record(value), "role", "from")
+            if _ROLES.get(str(role).lower()) != "system":
+                pending.append([item for key, item in fields.items() if key not in _SYSTEM_KEYS])
+    return texts
+
+
 def parse_content(content: Any, keeps_indentation: bool = False) -> str:
     if isinstance(content, list):
         parts: list[Any] = [

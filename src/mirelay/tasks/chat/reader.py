@@ -9,14 +9,16 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from mirelay.tasks.chat.conversations import (
     Message,
     format_conversation,
+    list_record_texts,
     parse_content,
     parse_conversation,
 )
-from mirelay.tasks.data.selection import compute_content_id, get_active_review
+from mirelay.tasks.data.selection import Exclusion, compute_content_id, get_active_review
 from mirelay.tasks.photos.decoding import SkipReason
 from mirelay.tasks.pretrained.extras import require_extras
 from mirelay.tasks.sequences.examples import (
@@ -32,6 +34,7 @@ from mirelay.tasks.sequences.examples import (
 from mirelay.tasks.sequences.options import CHAT_SUFFIXES, ChatOptions
 from mirelay.tasks.sequences.processor import read_chat_template
 from mirelay.tasks.text.edited_copies import compute_fingerprints, has_excluded_text
+from mirelay.tasks.text.files import MAX_TEXT_BYTES
 from mirelay.tasks.text.formats import TextFormat, is_format_at_least, use_text_format
 from mirelay.tasks.text.personal_data import (
     PARAGRAPH_SKIP_REASON,
@@ -65,6 +68,14 @@ class ChatReader(ExampleReader):
         self._branches = defaultdict[bytes, set[bytes]](set)
         self._saved_prompt_ids: set[bytes] = set()
 
+    def read_contents(self, path: Path) -> Exclusion:
+        """A file that cannot be decoded or parsed can still have usable copies."""
+        contents = super().read_contents(path)
+        if self.fingerprints or path.suffix.lower() not in self.suffixes:
+            return contents
+        with path.open("rb") as file:
+            return replace(contents, fingerprints=compute_fingerprints([file.read(MAX_TEXT_BYTES)]))
+
     def _read_files(self, paths: list[Path]) -> None:
         skipped_count = len(self.skipped_items)
         self._read_each_file(paths)
@@ -87,15 +98,20 @@ class ChatReader(ExampleReader):
                         self._add_record(normalize_record(record))
 
     def _add_record(self, record: Mapping[str, Any]) -> None:
-        if (messages := parse_conversation(record)) is not None:
-            self._add_conversation(messages, record)
-        elif "text" in record:
-            self._add_text(parse_content(record["text"]))
-        else:
-            raise UnusableError(
-                "has neither messages, conversations, prompt and completion, instruction and "
-                "output, nor text"
-            )
+        try:
+            if (messages := parse_conversation(record)) is not None:
+                self._add_conversation(messages, record)
+            elif "text" in record:
+                self._add_text(parse_content(record["text"]))
+            else:
+                raise UnusableError(
+                    "has neither messages, conversations, prompt and completion, instruction and "
+                    "output, nor text"
+                )
+        except UnusableError:
+            if self.collects_fingerprints and self._get_location() not in self.fingerprints:
+                self._store_fingerprints(list_record_texts(record))  # It can have usable copies.
+            raise
 
     def _add_conversation(self, messages: Sequence[Message], record: Mapping[str, Any]) -> None:
         dialogue = [item for item in messages if item.role != "system"]
@@ -159,7 +175,8 @@ class ChatReader(ExampleReader):
 
     def _store_fingerprints(self, parts: Sequence[str]) -> None:
         if self.collects_fingerprints:
-            self.fingerprints[self._get_location()] = compute_fingerprints(map(str.encode, parts))
+            contents = (part.encode(errors="replace") for part in parts)
+            self.fingerprints[self._get_location()] = compute_fingerprints(contents)
 
     def _encode_conversation(self, messages: Sequence[Message]) -> tuple[Example, bool]:
         """Also return whether `max_length` has removed a part of a reply."""
