@@ -1,4 +1,4 @@
-# F2146: with `max_audit_backlog` far above 64, a backlog never drained
+# F2146: with `max_audit_backlog` far above 64, a backlog never drained (partly fixed)
 
 **Found by** an independent, model-run test of the core, at 922eb0e7. Release 0.4.0 has it too.
 
@@ -8,6 +8,9 @@
 replayed the difference.
 
 **Fix.** The history also keeps as many directions as the latest audit lagged.
+
+**Result.** On a busy machine, two reruns added 38 and 52 versions, with audits of 2.7 and 1.7 s. The first still missed the script's limit. A limit of 60 added 86, with 1.0 s.
+The rest of that difference is unexplained.
 
 **Cost.** 131 kB of disk for each version of lag.
 

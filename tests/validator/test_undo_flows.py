@@ -1,10 +1,12 @@
 """Undos and steering reports, with real replicas, validators and contributors."""
 
+import asyncio
 import functools
+from unittest.mock import AsyncMock
 
 from msgspec.structs import replace
 
-from tests.contributor.network import BALANCE, run_network
+from tests.contributor.network import BALANCE, TIMEOUT_S, run_network
 from tests.support.waiting import wait_until
 
 
@@ -27,6 +29,29 @@ async def test_undo_and_steering_outlast_the_validator_and_the_replica(tmp_path,
         (inverse,) = await client.get_versions(5, 1)
         assert (inverse.inverted_version, turn.parent_hash) == (3, inverse.weights_hash)
         assert turn.submission is not None and turn.steering_revision == 1
+
+
+async def test_validator_leaves_a_cancelled_undo(tmp_path, monkeypatch, caplog):
+    """F2170: the job waits for an archive that does not answer."""
+    has_started, has_ended = asyncio.Event(), asyncio.Event()
+
+    async def wait_for_archive(*_):
+        has_started.set()
+        try:
+            await asyncio.Event().wait()
+        finally:
+            has_ended.set()
+
+    monkeypatch.setattr("mirelay.validator.process.undo_turn", wait_for_archive)
+    async with run_network(tmp_path, lease_ms=100_000) as network:
+        account = await network.create_account(balance=4 * BALANCE)
+        while (await network.client.get_head()).version < 2:
+            await network.contribute(account, network.create_options(turn_count=12))
+        await network.operator.undo_version(1, "A mistake.")
+        await asyncio.wait_for(has_started.wait(), TIMEOUT_S)
+        await wait_until(AsyncMock(), lambda _: "made no progress" in caplog.text)
+        await network.operator.cancel_undo(1)
+        await asyncio.wait_for(has_ended.wait(), TIMEOUT_S)
 
 
 async def test_honest_turn_is_paid_after_a_revert_to_before_the_steering_record(tmp_path):

@@ -336,6 +336,7 @@ class _Validator:
                     await run_until_first_exit(
                         self._complete_job(runner, job),
                         self._renew_lease(job, kinds),
+                        *([self._wait_until_undo_ends(job)] if job.undo else []),
                         self._health.watch_progress(f"Job {job.job_id}"),
                     )
                     self._disk_error_workers.discard(worker)
@@ -418,6 +419,15 @@ class _Validator:
             await self._health.wait_until_healthy()
             async with _suppress_transient_error(f"Renewing the lease of {job.job_id}"):
                 await self._client.poll_job(job.job_id, kinds=kinds)
+
+    async def _wait_until_undo_ends(self, job: Job) -> None:
+        """Gates wait for an undo's job, so it must not outlast `cancel-undo` or a revert."""
+        while True:
+            await asyncio.sleep(_LEASE_RENEWAL_S)
+            async with _suppress_transient_error(f"Checking whether {job.job_id} is due"):
+                undo = (await self._client.get_status()).pending_undo
+                if undo is None or undo.version != job.turn.version:
+                    return
 
     async def _complete_job(self, runner: _Runner, job: Job) -> None:
         start_time, start_cpu_s = time.monotonic(), time.process_time()
