@@ -1,14 +1,18 @@
 """F1923: the reference turn shows the harm of the learning rate, and not that of memorizing."""
 
+import math
+
 from msgspec.structs import replace
 
 from mirelay.validation.reference_turns import train_reference_turn
 from tests.validation.offline_chain import ClusterDataset
 
 
-def measure_harm(chain, secret_data, step_count, **settings):
+def measure_harm(chain, secret_data, step_count, max_norm=math.inf, **settings):
+    """The chain's own `max_norm` was measured for another rate and `step_count`."""
     recipe = replace(chain.recipe, optimizer="task", **settings)
     limits = replace(chain.limits, step_count=step_count, max_step_count=step_count)
+    limits = replace(limits, max_norm=max_norm)
     arguments = chain.runner, recipe, limits, chain.metric, secret_data
     return train_reference_turn(*arguments, chain.head, 12).harm
 
@@ -22,3 +26,9 @@ def test_memorized_labels_are_no_harm(chain):
 def test_high_rate_is_harmful_after_a_warm_up_of_many_epochs(chain):
     settings = {"learning_rate": 2.0, "warmup_step_count": 2000}
     assert measure_harm(chain, chain.secret_data, 2000, **settings) > 0.2
+
+
+def test_harm_is_that_of_the_delta_within_max_norm(chain):
+    settings = {"learning_rate": 2.0, "max_norm": 0.01 * chain.limits.reference_norm}
+    assert measure_harm(chain, chain.secret_data, 16, learning_rate=2.0) > 1
+    assert measure_harm(chain, chain.secret_data, 16, **settings) < 0.01

@@ -14,24 +14,29 @@ from mirelay.tasks.task import Dataset, GroupedDataset, Indices
 from mirelay.tasks.training.recipe import RecipeSettings
 from mirelay.tasks.training.recipe_training import run_recipe_step, start_recipe_session
 from mirelay.tasks.training.runner import ModelRunner
+from mirelay.validation.public_checks import measure_delta, shrink_child
 from mirelay.validation.public_limits import GateLimits
 from mirelay.validation.references import find_output_layer
 from mirelay.validation.secret_sample import SecretSample
 from mirelay.weights.model_weights import FloatArray, Weights
+from mirelay.weights.segment import encode_turn
 
 _MAX_POOL_SIZE = 1 << 17
 _FIRST_STEP_SHARE = 1 / 4  # Of `step_count`.
 _HELD_OUT_COUNT = 256
+_FIRST_EXPONENT = 3  # The stock client trains at least 8 steps if its examples suffice.
 
 _logger = logging.getLogger(__name__)
 
 
 class ReferenceTurn(NamedTuple):
     delta: FloatArray
+    """After `step_count` steps, before the codec."""
     harm: float
-    """The rise of the mean loss of held-out examples, up to that of the turn's own.
+    """The largest rise of the mean loss by the encoded weights, after each doubling of the steps.
 
-    The harm of memorizing a few secret examples would excuse any submission.
+    Each is that of held-out examples, up to that of the turn's own, because the harm of memorizing
+    a few secret examples would excuse any submission (journal/bugs/F2160-codec-stops-chain.md).
     """
 
 
@@ -76,31 +81,51 @@ def train_reference_turn(
     parent: Weights,
     parent_version: int,
     on_step: Callable[[], None] = lambda: None,
+    *,
+    is_longest: bool = False,
 ) -> ReferenceTurn | None:
-    """Train `step_count` steps with fixed seeds. Return None if that fails on `parent`."""
+    """Train `step_count` steps with fixed seeds, or `max_step_count` with `is_longest`.
+
+    Return None if one of the first `step_count` steps fails on `parent`.
+    """
+    last_count = max(limits.step_count, is_longest * limits.max_step_count)
+    powers = (1 << exponent for exponent in range(_FIRST_EXPONENT, last_count.bit_length()))
     order = np.random.default_rng(0).permutation(len(secret_data))
     held_out, indices = np.split(order, [_HELD_OUT_COUNT])
-    indices = indices[: limits.step_count * recipe.batch_size]
+    indices = indices[: last_count * recipe.batch_size]
+    delta, max_harm = None, 0.0
     try:
+        samples = [
+            SecretSample(runner, secret_data, parent, part, 0)
+            for part in (held_out, indices[:_HELD_OUT_COUNT])
+        ]
         with start_recipe_session(
             runner, recipe, parent, secret_data, indices, seed=0, metric=metric
         ) as session:
-            while session.step_count < limits.step_count:
-                on_step()
-                run_recipe_step(session, recipe, parent_version)
-            child = session.get_live_weights().copy()
-        harm, own_harm = (
-            float(SecretSample(runner, secret_data, parent, part, 0).measure_harms(child).mean())
-            for part in (held_out, indices[:_HELD_OUT_COUNT])
-        )
+            for step_count in sorted({*powers, limits.step_count, last_count}):
+                while session.step_count < step_count:
+                    on_step()
+                    run_recipe_step(session, recipe, parent_version)
+                trained = session.get_live_weights()
+                child = _encode_child(limits, metric, parent, trained)
+                harm = min(float(sample.measure_harms(child).mean()) for sample in samples)
+                max_harm = max(max_harm, harm)
+                if step_count == limits.step_count:
+                    delta = trained.parameters - parent.parameters
     except CancelledError:
         raise
     except Exception:  # A custom task can raise any type.
         _logger.exception("The reference turn on version %d failed.", parent_version)
-        return None
-    delta = child.parameters - parent.parameters
-    harm = min(harm, max(own_harm, 0))
-    return ReferenceTurn(delta, harm) if np.isfinite(delta).all() else None
+    return None if delta is None else ReferenceTurn(delta, max_harm)
+
+
+def _encode_child(limits: GateLimits, metric: Metric, parent: Weights, trained: Weights) -> Weights:
+    """Return what a stock client would submit. The codec's error grows with the delta's norm."""
+    child = encode_turn(parent, "0" * 64, 1, trained, limits.bits_per_parameter)[1]
+    if (delta := measure_delta(metric, parent, child)).norm <= limits.max_norm:
+        return child
+    child = shrink_child(limits, parent, child, delta)
+    return encode_turn(parent, "0" * 64, 1, child, limits.bits_per_parameter)[1]
 
 
 def _iterate_collections(

@@ -130,7 +130,7 @@ class SecretChecker:
         """`child` has passed the public checks. `refusal_count` is that of its earlier siblings.
 
         `ancestors` are `copy_detector`'s samples of up to `COPY_VERSION_COUNT` recent versions.
-        `get_reference` may train, so it is called only if `child` exceeds the bound on harm.
+        `get_reference` may train, so it is called only if `child` exceeds a limit on harm.
         """
         try:
             return self._check_child(
@@ -193,13 +193,16 @@ class SecretChecker:
         samples, bound_samples = itertools.tee(comparison.iterate_harms(child))
         harms = next(samples)
 
+        def compute_reference_bound() -> float:
+            """Every limit on the mean harm rises to this, or honest training could never pass."""
+            share = np.interp(refusal_count, (1, _MAX_REFUSAL_COUNT), (0, _GATE_REFERENCE_FACTOR))
+            return float(share) * reference.harm if share and (reference := get_reference()) else 0
+
         def check_harm_bound() -> Finding | None:
             first_samples, second_samples = itertools.tee(bound_samples)
             finding = _check_harm_bound(limits, comparison, first_samples, refusal_count)
-            share = np.interp(refusal_count, (1, _MAX_REFUSAL_COUNT), (0, _GATE_REFERENCE_FACTOR))
-            if not (finding and share and (reference := get_reference())):
+            if not (finding and (min_bound := compute_reference_bound())):
                 return finding
-            min_bound = float(share) * reference.harm
             return _check_harm_bound(limits, comparison, second_samples, refusal_count, min_bound)
 
         unit, decrease = (
@@ -210,6 +213,8 @@ class SecretChecker:
         # A steep delta may overshoot. After a deep revert, `unit` can be far too small.
         max_harm = min(_MAX_HARM * unit * factor + max(decrease, 0), _MAX_EXCUSED_HARM * unit)
         max_harm = max(max_harm, is_stalled * _MAX_HARM * float(harms.std()))
+        if compute_z_score(harms, max_harm) > 2 * limits.error_factor:
+            max_harm = max(max_harm, compute_reference_bound())
         if compute_z_score(harms, max_harm) > 2 * limits.error_factor:
             return Finding(ReasonCode.HARM, is_near_limit=bool(harms.mean() < 2 * max_harm))
         if is_stalled:

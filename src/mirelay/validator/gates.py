@@ -34,6 +34,9 @@ from mirelay.validator.worker import Worker
 from mirelay.weights.model_weights import FloatArray, Weights
 from mirelay.weights.segment import SegmentError, create_child
 
+# The longest reference turn has 4 times the cost. The stock client stops at its twelfth refusal.
+_LONGEST_REFERENCE_REFUSAL_COUNT = 8
+
 
 class GateRunner:
     def __init__(
@@ -118,10 +121,11 @@ class GateRunner:
 
         def get_reference() -> ReferenceTurn | None:
             revisions = turn.recipe_revision, turn.steering_revision
-            if (
-                key := (turn.parent_hash, worker.secret_data_hash, *revisions)
-            ) not in self._references:
-                self._references = {key: terms.train_reference_turn(worker, version, parent)}
+            is_longest = refusal_count >= _LONGEST_REFERENCE_REFUSAL_COUNT
+            key = turn.parent_hash, worker.secret_data_hash, *revisions, is_longest
+            if key not in self._references:
+                reference = terms.train_reference_turn(worker, version, parent, is_longest)
+                self._references = {key: reference}
             return self._references[key]
 
         def check_child(

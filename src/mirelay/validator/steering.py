@@ -53,7 +53,6 @@ class SteeringRunner:
         runner = self.worker.runner
         recipe, _ = load_turn_settings(runner.task, terms.record)
         _, limits = terms.load_settings(runner.task, version)
-        parameters = await self._client.get_parameters(job.turn.parameters_revision)
         genesis = await self._client.get_genesis()
         steering, metric = await self.worker.run_function(
             run_without_raising_examples,
@@ -64,7 +63,7 @@ class SteeringRunner:
                 runner,
                 dataset,
                 recipe,
-                replace(limits, bits_per_parameter=parameters.bits_per_parameter),
+                limits,
                 terms.steering,
                 terms.metric,
                 versions,

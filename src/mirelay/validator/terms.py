@@ -4,6 +4,8 @@ import asyncio
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from mirelay.client.metric_files import MetricFiles
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.transfers import read_verified_blob
@@ -30,19 +32,23 @@ class Terms(NamedTuple):
     record: RecipeRecord
     steering: Steering
     metric: Metric
+    bits_per_parameter: float  # Of the genesis record. Stored limits always have the default.
 
     def load_settings(self, task: Task, parent_version: int) -> tuple[RecipeSettings, GateLimits]:
         recipe, limits = load_turn_settings(task, self.record, self.steering)
+        limits = replace(limits, bits_per_parameter=self.bits_per_parameter)
         return recipe, adapt_limits(limits, recipe, parent_version)
 
     def train_reference_turn(
-        self, worker: Worker, parent_version: int, parent: Weights
+        self, worker: Worker, parent_version: int, parent: Weights, is_longest: bool = True
     ) -> ReferenceTurn | None:
         """Call it in the thread of `worker`."""
         runner = worker.runner
         recipe, limits = self.load_settings(runner.task, parent_version)
         arguments = runner, recipe, limits, self.metric, worker.secret_data
-        return train_reference_turn(*arguments, parent, parent_version, runner.start_step)
+        return train_reference_turn(
+            *arguments, parent, parent_version, runner.start_step, is_longest=is_longest
+        )
 
 
 class TermsReader:
@@ -68,7 +74,8 @@ class TermsReader:
         self._metrics[steering.metric] = metric
         if len(self._metrics) > _MAX_METRIC_COUNT:
             del self._metrics[next(iter(self._metrics))]
-        return Terms(record, steering, metric)
+        genesis = await self._client.get_genesis()
+        return Terms(record, steering, metric, genesis.parameters.bits_per_parameter)
 
     async def _load_metric(self, steering: Steering) -> Metric:
         blob, path = steering.metric, await self._files.fetch_metric(steering)
