@@ -36,6 +36,10 @@ On the tests' classifier, with a loss of 0.56 and an unchecked change of the rat
 **Still open.** Bounded rises add up, which an expected failure shows. The rate is not tested again as the chain converges, nor when an operator doubles
 it without `--secret-data`. The original run, a fitted head under Muon, was not repeated, because `init` no longer creates that combination.
 
+**A smaller batch passes too.** An independent, model-run test saw 10 refusals after `set-recipe batch_size=16` on `synthetic-images`, whose batch was 128. In our run, the trial of 16 steps lowered the rate to 0.015, and turns have 192 steps.
+The gated trial refused 7 turns as `harm`, accepted the eighth under widened limits, and only warned. The gate then refused 9 stock turns, and the tenth raised the loss from 0.37 to 0.75. Five more were accepted, and ended at 0.64.
+So the refusals were right, and the trial is too short. In another run, the command refused the same change.
+
 **A bound on the sum was tried, and rejected.** It refused a child that raises the loss to above a multiple of the loss at the gradient's anchor, the mean of up to 24 versions. On the tests' classifier:
 
 | Multiple | Highest loss at a rate of 0.02, over the first | Of 100 honest AdamW turns at the task's rate, refused | Their export's loss |
