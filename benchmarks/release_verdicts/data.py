@@ -21,6 +21,7 @@ from mirelay.simulation.data.class_directories import split_class_directories
 from tests.tasks.sequence_models import save_chat_model, save_speech_model
 
 _SET_SIZES = {"training": 1024, "secret": 1024, "test": 1024, "cheaters": 512}
+_CHAT_SECRET_SIZE = 1040  # The reader skips a few conversations, and the gate needs 1,024.
 _PACKAGE_NAMES = "torch", "numpy", "sympy", "networkx"
 _SAMPLE_RATE = 16_000
 _WORDS = "zero", "one", "two", "three", "four", "five", "six", "seven", "eight", "nine"
@@ -42,7 +43,7 @@ def write_chat(collection_count, seed, directory):
     save_chat_model(directory / "model", initializer_range=0.15, **sizes)
     generator, records = np.random.default_rng(seed), _read_docstrings()
     order, start, subsets = generator.permutation(len(records)), 0, {}
-    for name, size in _SET_SIZES.items():
+    for name, size in (_SET_SIZES | {"secret": _CHAT_SECRET_SIZE}).items():
         subsets[name], start = order[start : start + size], start + size
     ends = _draw_sizes(collection_count, generator).cumsum()
     if start + ends[-1] > len(records):
