@@ -78,6 +78,7 @@ list the open ones. [Fault schedules](fault-schedules.md) describes what the sim
 - [Reused data](reused-data.md): an adaptive limit for copies, pay for overfitting, and a held-out task that failed.
 - [Large deltas](large-deltas.md): spikes in the export's loss, and the noise threshold at 200M parameters.
 - [Verdicts](verdicts.md): separate decisions on lineage, forfeit and pay.
+- [Verdicts of two releases](release-verdicts.md): honest turns and every strategy under 0.4.0 and 0.5.0.
 - [Published metrics](published-metrics.md): bounding what they leak of the secret set.
 - [The first gate](gate.md): two slope tests, and constant limits.
 - [Pay](pay.md): why it is nearly flat.

@@ -45,7 +45,7 @@ So the target of 3% needs a norm that slows learning. The reference norm lies be
 | The same with `natural` | 42; 21 | 162; 145 | 14.8; 14.9 | 0.958; 0.963 | 0.960; 0.962 | 15; 9 | 0.8; 0.4 |
 | Clean labels, 768 examples | 111; 59 | 375; 381 | 6.0; 6.1 | 0.0178; 0.0158 | 0.0183; 0.0165 | 15; 12 | 1.1; 0.3 |
 
-In all, refusals fell from 11.7% to 4.9%. [The comparison with 0.4.0](../release-verdicts.md) has photos, chat and speech.
+In all, refusals fell from 11.7% to 4.9%. [The comparison with 0.4.0](../release-verdicts.md) has photos, chat and speech, where the gain is smaller and the loss 0 to 0.3% higher.
 
 **Cost.** A delta between 1 and 1.5 reference norms is now encoded twice within the slot, as larger ones already were. That was not timed.
 Steering answers with a higher rate, by 23 to 53% with random labels, and the limits for cheaters grow with the rate. Clients of 0.4.0 keep their refusals.

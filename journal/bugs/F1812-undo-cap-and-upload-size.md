@@ -8,6 +8,8 @@
 | [All 31 turns of SmolLM2-360M](../turn-rate.md) were scaled down to the cap | All 12 `whitened-muon` turns of 768 examples end at 1.41 to 1.49 reference norms, where the client's scaling leaves them | A reference turn has one update of 128 examples, and the cap is 1.5 times its norm, whatever the number of updates in a turn. That probably explains SmolLM2 too, which was not run again. |
 | [The default upload of a large model](../bits-and-depth.md) costs about a point (F1493) | After 12 turns, 88.3% at the minimum of 0.6 bits and 92.8% at 2.25 | `init` lowers the bits so that an upload takes 1.2 s. The codec's error also counts toward the cap. |
 
+Since [F1580](F1580-refusals-at-the-cap.md), the client scales such turns to one reference norm, and the test compares with that cap.
+
 **Not tried:** a repair step after an inverse, and reference turns as long as real ones. A wider cap would also widen what a cheater can submit.
 
 **Tests.** In `tests/validation/test_honest_turns.py`, all expected failures: `test_whole_undo_of_one_turn_costs_at_most_five_points`,
