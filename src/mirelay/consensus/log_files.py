@@ -131,10 +131,11 @@ def check_tail(tail: LogTail, expected_tail: LogTail) -> None:
 
 
 @contextmanager
-def read_snapshot(path: Path) -> Iterator[sqlite3.Connection]:
+def read_snapshot(path: Path, *, allows_truncation: bool = False) -> Iterator[sqlite3.Connection]:
     """Yield a connection in a read transaction, and report damage as `LogCorruptionError`."""
     try:
-        with closing(log_format.open_connection(path)) as connection:
+        connection = log_format.open_connection(path, allows_truncation=allows_truncation)
+        with closing(connection):
             connection.execute("BEGIN")
             yield connection
     except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
@@ -194,13 +195,22 @@ def install_database(temporary_path: Path, path: Path) -> None:
     fsync_directory(path.parent)
 
 
+def _read_entries_singly(connection: sqlite3.Connection, start_index: int) -> Iterator[Entry]:
+    """Use one query for each entry, and raise `LogCorruptionError` at the first missing one."""
+    for index in itertools.count(start_index):
+        yield from log_format.read_entries(connection, index, index + 1)
+
+
 def _read_valid_prefix(path: Path) -> Generator[Entry, None, None]:
     next_index = 1
-    for _ in range(_READ_ATTEMPT_COUNT):
-        with suppress(LogCorruptionError, LogReadError), read_snapshot(path) as connection:
-            # With this setting, SQLite reads a file that is shorter than its header states.
-            connection.execute("PRAGMA writable_schema = ON")
-            for entry in log_format.read_entries(connection, next_index):
+    for attempt_index in range(_READ_ATTEMPT_COUNT):
+        # A cursor reads one row ahead, and drops the last valid row if the next page is damaged.
+        read_entries = _read_entries_singly if attempt_index else log_format.read_entries
+        with (
+            suppress(LogCorruptionError, LogReadError),
+            read_snapshot(path, allows_truncation=True) as connection,
+        ):
+            for entry in read_entries(connection, next_index):
                 yield entry
                 next_index += 1
 
@@ -213,8 +223,10 @@ def find_last_valid_position(path: Path) -> tuple[int, int]:
 def _read_damaged_state(path: Path) -> tuple[HardState, LogLoss]:
     """Return defaults for whatever is unreadable."""
     hard_state, loss = HardState(), LogLoss()
-    with suppress(LogCorruptionError, LogReadError), read_snapshot(path) as connection:
-        connection.execute("PRAGMA writable_schema = ON")
+    with (
+        suppress(LogCorruptionError, LogReadError),
+        read_snapshot(path, allows_truncation=True) as connection,
+    ):
         hard_state, tail = log_format.read_state(connection)
         loss = LogLoss(hard_state.commit_index, last_index=tail.index)
         if index := loss.commit_index:

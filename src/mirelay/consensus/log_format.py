@@ -31,8 +31,13 @@ class LogTail(msgspec.Struct, frozen=True):
     checksum: bytes = _INITIAL_CHECKSUM
 
 
-def open_connection(path: Path, *, mode: str = "rw") -> sqlite3.Connection:
-    """Open `path` with explicit transactions and full sync. `mode` is SQLite's URI parameter."""
+def open_connection(
+    path: Path, *, mode: str = "rw", allows_truncation: bool = False
+) -> sqlite3.Connection:
+    """Open `path` with explicit transactions and full sync. `mode` is SQLite's URI parameter.
+
+    With `allows_truncation`, SQLite reads a file that is shorter than its header states.
+    """
     connection = sqlite3.connect(
         f"{path.absolute().as_uri()}?mode={mode}",
         uri=True,
@@ -42,6 +47,8 @@ def open_connection(path: Path, *, mode: str = "rw") -> sqlite3.Connection:
     # A flipped bit can turn a BLOB into TEXT that is not UTF-8.
     connection.text_factory = bytes
     try:
+        if allows_truncation:  # This must precede `PRAGMA synchronous`, which reads the file.
+            connection.execute("PRAGMA writable_schema = ON")
         connection.execute("PRAGMA synchronous = FULL")
         connection.execute("PRAGMA fullfsync = ON")
     except BaseException:
