@@ -1,12 +1,16 @@
 """An exclusion of plain text covers its copies in both files and records (F2050)."""
 
 import textwrap
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from mirelay.cli.data_selection import confirm_selection
+from mirelay.contributor.decision_contents import refresh_selection
 from mirelay.contributor.review.session import Decision
 from mirelay.contributor.state import StateDirectory
+from mirelay.contributor.worker import Worker
+from mirelay.tasks.data.selection import DataSelection, Exclusion, Review
 from tests.contributor.test_edited_copies import chat, list_usable_texts  # noqa: F401
 from tests.contributor.test_review import list_keys, start_session
 from tests.contributor.test_used_text import create_text
@@ -42,6 +46,42 @@ async def test_exclusion_covers_a_wrapped_copy(chat, tmp_path, names, word_count
     original.unlink()
     await session.load_items()
     assert list(list_keys(session)) == ["c.jsonl:3"]
+
+
+async def test_exclusion_covers_a_conversation_in_an_export_of_several(chat, tmp_path):  # noqa: F811
+    """F2174"""
+    root, texts = tmp_path / "data", [create_text(seed, 1, 30) for seed in range(12)]
+    root.mkdir()
+    write_records(root / "a.jsonl", create_conversation(*texts[:2]))
+    labelled = (f"**{('User', 'Assistant')[i % 2]}:** {text}" for i, text in enumerate(texts))
+    (root / "export.md").write_text("\n\n".join(labelled))
+    (root / "other.md").write_text(create_text(20, 1))
+    (state := StateDirectory(tmp_path / "state")).path.mkdir()
+    confirm_selection(state, chat, root, exclude=["a.jsonl"])
+    assert list(list_keys(await start_session(tmp_path, chat))) == ["other.md"]
+
+
+@pytest.mark.parametrize("name", ["state", ".state"])
+def test_exclusion_does_not_read_the_state_directory(chat, tmp_path, name):  # noqa: F811
+    """F2172"""
+    write_note((root := tmp_path / "data") / "a.txt", create_text(0, 1))
+    (state := StateDirectory(root / name)).path.mkdir()
+    write_note(state.path / "b.txt", create_text(1, 1))
+    confirm_selection(state, chat, root, exclude=[name])
+    assert not refresh_selection(state, chat, root).review.excluded_fingerprints
+
+
+async def test_running_contributor_reloads_for_new_fingerprints():
+    """F2171: no id and no stamp has changed."""
+    exclusion = Exclusion(b"omit", frozenset(), fingerprints=bytes(8))
+    worker, selection = AsyncMock(), DataSelection(review=Review(exclusions=(exclusion,)))
+    worker._get_example_check.return_value.refresh_selection = lambda: selection
+    worker.trainer = Mock(selection=DataSelection(), data_stamps=frozenset())
+    worker.trainer.read_data_stamps.return_value = frozenset()
+    worker.run_computation.side_effect = lambda function: function()
+    worker._is_reload_unfinished = False
+    await Worker.refresh_dataset(worker)
+    worker.trainer.load_dataset.assert_called_once()
 
 
 async def list_items_after_exclusion(specification, tmp_path, records):

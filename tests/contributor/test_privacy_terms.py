@@ -76,7 +76,7 @@ async def test_outdated_record_stops_private_turns(network, set_epsilon, tmp_pat
         await network.contribute(state, network.create_options(seed=turn_id))
         await start_session(state)
         state.used_examples_path.write_bytes(outdated_record)
-        with pytest.raises(StateError, match=f"turn {turn_id} .*--new-data"):
+        with pytest.raises(StateError, match=f"turn {turn_id} .*copy nothing.*--new-data"):
             await start_session(state)
         arguments = ("key", "restore", backup_path, "--new-data", "--directory", state.path)
         await asyncio.to_thread(run_mirelay, *arguments)

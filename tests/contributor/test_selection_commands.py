@@ -97,3 +97,13 @@ def test_excluded_hidden_album_covers_its_copies(workspace, album):
     assert len(workspace.list_labels()) == 2
     workspace.run_command(exclude=[album.partition("/")[0]])
     assert set(workspace.list_labels()) == {"cat/All/2.jpg"}
+
+
+@pytest.mark.parametrize(("pattern", "name"), [(".*", ".local"), ("Other", "Other/.git")])
+def test_exclusion_reads_no_unnamed_directory_of_a_program(workspace, pattern, name):
+    """F2172"""
+    write_photos(workspace.root / "cat/All", [1])
+    write_photos(workspace.root / "cat/Other", [2])
+    write_photos(workspace.root / "cat" / name, [1])
+    workspace.run_command(exclude=[pattern])
+    assert "cat/All/1.jpg" in workspace.list_labels()

@@ -153,6 +153,9 @@ def _store_contents(
             if (new_files := [f for f in covered if _get_file_key(f) not in keys.get(path, ())])
         }
 
+    state_path, state_prefixes = directory.path.resolve(), tuple[bytes, ...]()
+    if state_path.is_relative_to(root):
+        state_prefixes = (os.fsencode(state_path.relative_to(root).as_posix()) + b"/",)
     own = records.get(own_key, DecisionRecord(DataSelection()))
     for key, record in records.items():
         selection, related = record.selection, relate_record(key, record, data_path)
@@ -160,7 +163,8 @@ def _store_contents(
             continue
         dropped_patterns = frozenset() if key == own_key else own.selection.dropped_patterns
         hidden_files = _list_hidden_files(root, related, dropped_patterns, scan_data())
-        files = [*list_files(), *hidden_files]
+        # A record that covered itself would grow with every call.
+        files = [f for f in (*list_files(), *hidden_files) if not f.path.startswith(state_prefixes)]
         by_pattern, by_path = _group_excluded_files(related, dropped_patterns, files)
         pattern_contents = read_new_contents(selection.pattern_contents, by_pattern)
         path_contents = read_new_contents(selection.review.exclusions, by_path)
@@ -188,20 +192,28 @@ def _store_contents(
 
 def _can_be_excluded(directory: Path) -> bool:
     """Thumbnails, libraries and version histories stay unread, since they copy all files."""
-    return find_exclusion(directory) in (None, *_HIDDEN_REASONS)
+    return not directory.name.startswith(".") and find_exclusion(directory) in (
+        None,
+        *_HIDDEN_REASONS,
+    )
 
 
 def _list_hidden_files(
     root: Path, related: RelatedSelection, dropped_patterns: frozenset[bytes], scan: Scan
 ) -> list[PhotoFile]:
-    """Return the files of the hidden or deleted paths that an exclusion covers."""
+    """Return the files of the hidden or deleted paths that an exclusion covers.
+
+    Programs keep their data in directories with a leading dot, so a pattern must name such a one.
+    """
     entries = (
         PhotoFile(path, "", 0) for path, reason in scan.skipped_paths if reason in _HIDDEN_REASONS
     )
     groups = _group_excluded_files(related, dropped_patterns, entries)
-    files = []
+    files, named = [], {Path(os.fsdecode(key)).name for group in groups for key in group}
     for entry in sorted({item for group in groups for items in group.values() for item in items}):
         paths = [top_path := root / os.fsdecode(entry.path)]
+        if top_path.name.startswith(".") and top_path.name not in named and top_path.is_dir():
+            continue
         for parent, directory_names, names in os.walk(top_path):
             paths += (Path(parent, name) for name in names)
             directory_names[:] = [

@@ -48,5 +48,16 @@ async def require_moved_examples(
         raise StateError(
             f"This account has submitted turn {turn_id} on another machine or from a later state "
             "of this directory, and its examples are not recorded here. "
-            + describe_required_records(directory)
+            + _describe_remedy(directory)
         )
+
+
+def _describe_remedy(directory: StateDirectory) -> str:
+    """Another machine's files would overwrite the only record of this one's turns."""
+    if not directory.used_examples_path.exists():
+        return describe_required_records(directory)
+    return (
+        f"If {directory.path} is an outdated copy, update it from the current one. If both have "
+        "taken turns of their own, copy nothing: remove from DATA what the other may have used, "
+        "and run `mirelay key restore FILE --new-data`."
+    )

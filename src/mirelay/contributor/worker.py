@@ -120,8 +120,8 @@ class Worker:
         """Load the dataset again if its files have changed. No session may be running."""
         trainer = self.trainer
         selection = await asyncio.to_thread((await self._get_example_check()).refresh_selection)
-        self._is_reload_unfinished |= (
-            selection.review.excluded_ids != trainer.selection.review.excluded_ids
+        self._is_reload_unfinished |= not selection.review.has_same_contents(
+            trainer.selection.review
         )
         trainer.selection = selection
         stamps = await self.run_computation(trainer.read_data_stamps)
@@ -193,7 +193,7 @@ class Worker:
         """Return whether more examples of the next turn's first `step_count` steps remain."""
         async with self._dataset_lock:
             trainer, review = self.trainer, (await self.read_selection()).review
-            if review.excluded_ids - trainer.selection.review.excluded_ids:
+            if not review.has_same_contents(trainer.selection.review):
                 await self.clear_cache()  # The next preparation or turn loads the dataset again.
                 return False
             indices = trainer.indices[: step_count * trainer.recipe.batch_size]

@@ -117,7 +117,8 @@ class ChatReader(ExampleReader):
         dialogue = [item for item in messages if item.role != "system"]
         contents = [item.content.strip() for item in dialogue]
         # This records the content for an exclusion. An earlier export may pass the filters below.
-        self._store_fingerprints(contents)
+        replies = (item.content for item in dialogue if item.role == "assistant")
+        self._store_fingerprints(contents, max(replies, key=len, default=""))
         shared_count = self._check_branch(contents, _count_identifying_messages(dialogue))
         system = [item.content for item in messages if item.role == "system"]
         if any(has_excluded_text("".join(p).encode()) for p in (contents[shared_count:], system)):
@@ -173,10 +174,11 @@ class ChatReader(ExampleReader):
                 raise UnusableError(SkipReason.REVIEWED)
         return count
 
-    def _store_fingerprints(self, parts: Sequence[str]) -> None:
+    def _store_fingerprints(self, parts: Sequence[str], reply: str = "") -> None:
         if self.collects_fingerprints:
             contents = (part.encode(errors="replace") for part in parts)
-            self.fingerprints[self._get_location()] = compute_fingerprints(contents)
+            fingerprints = compute_fingerprints(contents, reply.encode(errors="replace"))
+            self.fingerprints[self._get_location()] = fingerprints
 
     def _encode_conversation(self, messages: Sequence[Message]) -> tuple[Example, bool]:
         """Also return whether `max_length` has removed a part of a reply."""

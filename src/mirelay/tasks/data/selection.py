@@ -96,6 +96,13 @@ class Review(msgspec.Struct, frozen=True, dict=True):
         items = self.exclusions + self.other_exclusions
         return merge_fingerprints(item.fingerprints for item in items)
 
+    def has_same_contents(self, other: "Review") -> bool:
+        """Return whether both exclude the same copies."""
+        return (
+            self.excluded_ids == other.excluded_ids
+            and self.excluded_fingerprints == other.excluded_fingerprints
+        )
+
     def find_excluded_ancestors(self, path: bytes) -> frozenset[bytes]:
         """The result can include `path` itself."""
         return self.excluded_paths.intersection(iterate_ancestors(path))

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from mirelay.tasks.data.selection import get_active_review
 from mirelay.tasks.task import Indices
-from mirelay.tasks.text.passages import PassageIndex
+from mirelay.tasks.text.passages import PassageIndex, normalize_passage
 
 # The windows of an excluded item cover each excerpt, except for up to 15 letters at each end.
 _WINDOW_LENGTH, _WINDOW_STRIDE = 32, 16
@@ -20,15 +20,19 @@ _RANGE_LENGTH = 1500
 _MIN_QUOTATION_LENGTH = 60  # A shorter item can recur in other text by chance.
 
 
-def compute_fingerprints(parts: Iterable[bytes]) -> bytes:
-    """Return the packed hashes that exclude one item. `parts` has its messages, or its text."""
+def compute_fingerprints(parts: Iterable[bytes], reply: bytes = b"") -> bytes:
+    """Return the packed hashes that exclude one item. `parts` has its messages, or its text.
+
+    `reply` counts as a whole item too, because an export puts labels between the messages.
+    """
     index = PassageIndex(parts, _WINDOW_LENGTH)
     hashes = index.compute_strided_hashes(_WINDOW_STRIDE)
     if _MIN_QUOTATION_LENGTH <= index.text_length <= _RANGE_LENGTH:
         # These identify a quotation of the whole item: its first window, and its span.
         span = _hash_spans(hashes[:1], hashes[-1:], np.array([index.window_count - 1]))
         hashes = np.concatenate([hashes, ~hashes[:1], span])
-    return hashes.astype("<u8").tobytes()
+    is_quotable = _MIN_QUOTATION_LENGTH <= len(normalize_passage(reply)) <= _RANGE_LENGTH
+    return hashes.astype("<u8").tobytes() + (compute_fingerprints([reply]) if is_quotable else b"")
 
 
 def has_excluded_text(content: bytes) -> bool:
