@@ -31,8 +31,11 @@ The cap also keeps a diverging reference from lifting the bound above the harm o
 | F1961 | 11 more versions |
 | F1961 with a warm-up, at a rate of 0.003 because `init` now refuses 0.006 | 12 refusals and one version |
 | F1923, extended to 14 attempts | All refused. The longest reference has a harm of 0. |
+| F1701 | The accuracy stayed at 48.5%. |
+| F1923 on `next-byte`, two runs | Refused 8 and 7 times. **The verdict under the longest reference was not seen:** both runs ended after waiting about 90 s for it. |
 
 **Cost.** Two encodings at most and 512 forward passes for each doubling. A parent with 8 refusals costs the validator a second reference of 4 turns' steps, and so does each test of a challenge that finds harm.
+Anybody can cause the former with free refusals. On `next-byte` with 400 steps and a loaded machine, the first reference took 34 and 49 s.
 If that exceeds `gate_timeout_ms`, the turn is voided at no cost, and the next gate has the result. A stalled gate admits twice the harm of the worst length, also from a cheater.
 
 **Not covered.** A client with a slow uplink sends as few as 0.27 bits. Its choice must not widen a limit, so such long turns stay refused on such a parent.
