@@ -8,8 +8,10 @@ from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
 from mirelay.operator.recovery.replacement import replace_replica
 from mirelay.protocol.network import Role
+from mirelay.simulation.cluster.local import reserve_replicas
 from tests.end_to_end.test_lost_revocations import require_revoked_validator
 from tests.end_to_end.test_replacement import replace_stub_validator
+from tests.end_to_end.test_revocation import replace_running_replica
 from tests.support.restores import back_up_network, restore_network
 
 submit_request = NetworkClient.submit_request
@@ -66,3 +68,18 @@ async def test_completed_replacement_is_repeated_beside_an_abandoned_one(
     await network.operator.accept_restore()
     directory = network.cluster.layout.get_node_directory(Role.VALIDATOR, 0)
     await require_revoked_validator(network.invite, directory)
+
+
+async def test_abandoned_replacement_of_a_running_successor_is_named(
+    start_network, tmp_path, caplog
+):
+    """F2184: the operator wanted to revoke the key that `accept_restore` commits again."""
+    network = await start_network(3)
+    await back_up_network(network)
+    with reserve_replicas(1) as (address,):
+        successor = await replace_running_replica(network, 2, "new", address)
+        await interrupt_replacement(replace_replica(network.operator, 2, tmp_path / "second", {}))
+        await restore_network(network)
+        await network.operator.accept_restore()
+        assert successor in await fetch_members(network)
+    assert "The replacement of replica 2 is unfinished" in caplog.text

@@ -120,7 +120,7 @@ async def commit_reissued_keys(
             successors.append(reissued.get((member.role, member.index), _revoke_key(member, epoch)))
         elif is_replaced:
             revived_replicas.append(member)
-        elif get_replacement_plan_path(operator_directory, member.role, member.index).exists():
+        if get_replacement_plan_path(operator_directory, member.role, member.index).exists():
             _logger.warning(
                 "The replacement of %s %d is unfinished, so its earlier keys may be valid. To "
                 "revoke them, repeat `mirelay network replace`.",
