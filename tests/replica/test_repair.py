@@ -146,6 +146,33 @@ async def test_fetch_waits_for_the_slow_handshake_of_a_connected_peer(host, monk
     await host.run_until(lambda: host.inventory.is_stored(blob))
 
 
+async def test_time_slice_excludes_the_wait_for_the_response(host, monkeypatch):
+    """F2183"""
+    data, offsets, clock = bytes(range(100)), [], SimpleNamespace(time_s=0.0)
+    monkeypatch.setattr(fetcher, "time", SimpleNamespace(monotonic=lambda: clock.time_s))
+    monkeypatch.setattr(fetcher, "_READ_TIMEOUT_S", 3600)
+
+    async def serve_after_round_trips(request):
+        offsets.append(request.http_range.start)
+        clock.time_s += 4.8
+        remainder, block_count = data[request.http_range], len(host.fetched_sizes)
+        response = web.StreamResponse()
+        await response.prepare(request)
+        with contextlib.suppress(ConnectionError):
+            await response.write(remainder[:1])
+            await host.run_until(lambda: len(host.fetched_sizes) > block_count)
+            await response.write(remainder[1:])
+        return response
+
+    app = web.Application()
+    app.router.add_get("/v1/blobs/{hash}", serve_after_round_trips)
+    async with TestServer(app) as server:
+        host.peers = PeerDirectory(0, [Peer(""), Peer(str(server.make_url("")))])
+        host.held_blobs = [blob := describe_blob(data)]
+        await host.run_until(lambda: host.inventory.is_stored(blob))
+    assert offsets == [0]
+
+
 @pytest.mark.parametrize("leader_id", [1, None])
 async def test_fetch_leaves_a_silent_leader_at_its_election_timeout(host, monkeypatch, leader_id):
     monkeypatch.setattr(fetcher, "_READ_TIMEOUT_S", 3600)

@@ -580,6 +580,7 @@ class RaftNode:
         state, timer = self._state, self._commit_timer
         if self._leader is None:
             return
+        timer.record_round_trip(state.now_ms - self._leader.quorum_contact_ms)
         timer.record_progress(state.replica_id, state.acknowledged_index, 0, state.now_ms)
         for reply in self._leader.list_replies():
             timer.record_progress(

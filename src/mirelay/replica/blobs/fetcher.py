@@ -233,6 +233,8 @@ class BlobFetcher:
             ) as response:
                 if not response.ok:
                     raise RequestError.from_body(_ERROR_DECODER.decode(await response.read()))
+                # The round trips before the body have their own timeouts, and show no low rate.
+                max_excess_s = time_slice_s + time.monotonic() - start_time
                 with self._abort_on_timeout(response, slowdown):
                     async for chunk in iterate_blocks(response):
                         await asyncio.to_thread(
@@ -242,7 +244,7 @@ class BlobFetcher:
                         self._core.node.record_fetched_bytes(len(chunk))
                         expected_s = (offset - start_offset) / _EXPECTED_BYTES_PER_S
                         excess_s = time.monotonic() - start_time - expected_s
-                        if offset < blob.size_bytes and excess_s > time_slice_s:
+                        if offset < blob.size_bytes and excess_s > max_excess_s:
                             raise TimeoutError
             if excess_s < time_slice_s / _SLOWDOWN_STEP**2:  # More downloads share a shorter slice.
                 self._slowdown = max(slowdown // _SLOWDOWN_STEP, 1)
