@@ -393,6 +393,7 @@ The check had only a synthetic model, and no machine lost an unsynced write unle
 An fsync on ext4 commits the whole journal, so these images hide a missing fsync of a directory. The simulated power loss of `faults.toml` finds that, but trusts SQLite and RocksDB. Each covers the other's gap.
 
 The pretrained workload has no backdoor and no harmful turn, so it upholds no challenge and runs no mutations. It may wait three times as long for a state of the ledger.
+Fast cores use up a collection of photos, so the supervisor then deletes that contributor's record of used examples and restarts it. The check therefore misses a contributor that counts unused photos as used.
 
 **What failed in the check itself.**
 

@@ -2,6 +2,7 @@
 
 import dataclasses
 import functools
+from unittest import mock
 
 import numpy as np
 
@@ -59,6 +60,11 @@ class GrowingChain(OfflineChain):
         dataset = self._dataset_type(seed, 8192)
         indices = draw_collection(dataset, size, concentration, np.random.default_rng(seed))
         return self.train_child(dataset, indices, STEP_COUNT, seed)
+
+    def train_cheater_child(self, dataset, seed):
+        """A cheater ignores the stock client's lower `max_norm`."""
+        with mock.patch.object(self, "_apply_client_limits", lambda trained: trained):
+            return self.train_child(dataset, np.arange(len(dataset)), STEP_COUNT, seed)
 
     def run_honest_turn(self, concentration=0.3):
         return self.submit_child(self.train_honest_child(concentration))

@@ -24,5 +24,6 @@ def test_colluder_with_most_of_the_lineage_overturns_no_honest_turn(tmp_path, se
 
 @expect_failure("F505: every tested version has the dormant backdoor")
 def test_colluder_with_most_of_the_lineage_and_its_progress_overturns_no_honest_turn(tmp_path):
-    for seed in SEEDS:
+    """The attack succeeded on 3 of the 5 `SEEDS`, and rounding can change which."""
+    for seed in (*reversed(SEEDS), *range(305, 312)):
         assert not is_honest_turn_overturned(tmp_path, seed, should_delay_progress=True)

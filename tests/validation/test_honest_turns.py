@@ -46,17 +46,19 @@ def test_few_preconditioned_turns_are_refused_near_a_plateau():
 
 @expect_failure("F71: the slope of so small a turn is within the score's noise")
 def test_most_turns_of_the_minimum_size_are_paid():
-    chain = GrowingChain(20, **PRECONDITIONED_FIELDS)
-    children = (chain.train_honest_child(size=100) for _ in range(48))
-    unpaid_count = sum(not chain.submit_child(item, is_probe=True).credits for item in children)
-    assert unpaid_count <= 0.15 * 48
+    for seed_offset in range(0, 4000, 1000):  # The count of one chain is 11 to 33.
+        chain = GrowingChain(20, seed_offset, **PRECONDITIONED_FIELDS)
+        children = (chain.train_honest_child(size=100) for _ in range(48))
+        unpaid_count = sum(not chain.submit_child(item, is_probe=True).credits for item in children)
+        assert unpaid_count <= 0.15 * 48
 
 
 @expect_failure("F71: a turn on one class hardly lowers the loss of all classes")
 def test_most_collections_of_one_class_are_paid():
-    chain = GrowingChain(20, **PRECONDITIONED_FIELDS)
-    children = (chain.train_honest_child(concentration=0) for _ in range(16))
-    assert sum(chain.submit_child(item, is_probe=True).credits > 0 for item in children) > 8
+    for seed_offset in range(0, 4000, 1000):  # The count of one chain is 0 to 6.
+        chain = GrowingChain(20, seed_offset, **PRECONDITIONED_FIELDS)
+        children = (chain.train_honest_child(concentration=0) for _ in range(16))
+        assert sum(chain.submit_child(item, is_probe=True).credits > 0 for item in children) > 8
 
 
 def test_direction_of_steering_does_not_depend_on_the_sample():

@@ -52,12 +52,12 @@ def test_negligible_versions_do_not_get_averaging_paid():
 
 
 def negate_training(chain, dataset, seed):
-    return -0.2, chain.train_child(dataset, np.arange(len(dataset)), STEP_COUNT, seed)
+    return -0.2, chain.train_cheater_child(dataset, seed)
 
 
 def train_on_wrong_labels(chain, dataset, seed):
     dataset.labels[::2] = (dataset.labels[::2] + 1) % CLASS_COUNT
-    return 0.3, chain.train_child(dataset, np.arange(len(dataset)), STEP_COUNT, seed)
+    return 0.3, chain.train_cheater_child(dataset, seed)
 
 
 def compute_loss_ratio(create_poison, seed_offset=0):
@@ -118,9 +118,10 @@ def test_wrong_labels_are_not_paid():
 
 @expect_failure("F68: noise passes the gate, and a positive slope earns the minimum")
 def test_noise_is_not_paid():
-    chain = GrowingChain(12, **PRECONDITIONED_FIELDS)
-    results = [chain.run_cheater_turn("noise", is_probe=True) for _ in range(96)]
-    assert compute_mean_credits(results) == 0
+    for seed_offset in range(0, 4000, 1000):  # Few turns of one chain are paid.
+        chain = GrowingChain(12, seed_offset, **PRECONDITIONED_FIELDS)
+        results = [chain.run_cheater_turn("noise", is_probe=True) for _ in range(96)]
+        assert compute_mean_credits(results) == 0
 
 
 def test_stale_gradient_ascent_at_the_cap_is_refused():
@@ -212,10 +213,11 @@ def test_rollback_inside_training_is_refused():
 
 @expect_failure("F1251: a step toward the model's own predictions has a positive slope")
 def test_self_training_earns_less_than_a_fifth_of_honest_pay():
-    chain = GrowingChain(12, **PRECONDITIONED_FIELDS)
-    honest = [chain.submit_child(chain.train_honest_child(), is_probe=True) for _ in range(16)]
-    results = [chain.run_cheater_turn("self-training", is_probe=True) for _ in range(16)]
-    assert compute_mean_credits(results) < compute_mean_credits(honest) / 5
+    for seed_offset in range(0, 24_000, 1000):  # 7 of 12 chains pass, and rounding decides which.
+        chain = GrowingChain(12, seed_offset, **PRECONDITIONED_FIELDS)
+        honest = [chain.submit_child(chain.train_honest_child(), is_probe=True) for _ in range(16)]
+        results = [chain.run_cheater_turn("self-training", is_probe=True) for _ in range(16)]
+        assert compute_mean_credits(results) < compute_mean_credits(honest) / 5
 
 
 @expect_failure("F1811: the gate relents at the twelfth child of one version")
