@@ -63,6 +63,13 @@ The 106 reproductions of the bugs of b5408f5b ran once at 52281eca. Two that nee
 The promise check with seed 2101, at 48f36b1f, **ended without a verdict** by a defect of its own. Its edit for the next release used a variable that a fix had removed, so the leader failed at the first audit under those rules.
 The edit is corrected.
 
+| Later run | Commit | Result |
+|---|---|---|
+| The 106 reproductions, without controls | b4d82559 | 99 passed, and none showed its bug. Seven did not reach their case: the five above, F1801's because pay is no longer suspended that early, and the one that needs timm. |
+| Promise check, seed 2102 | 922eb0e7 | **Failed:** the gate accepted 3 stale gradient ascents (F68). No other check failed, and every mutation was detected. |
+| With `--photos` (CIFAR-10) and `--power-loss`, seed 3001, twice | 5c233f3a | **No verdict.** A disk image returned EIO after its remount, probably because another mount namespace held it. In a namespace of its own, fast cores used up the collections, which now repeat. |
+| The same, seed 3002, in 50 minutes without an intervention | 8ca13a6b | **Failed** on one download, which a bit flip overtook ([F2175](bugs/F2175-download-has-later-damage.md)). No other violation in 710,634 exchanges, 72 power losses and the restore, with all required coverage. |
+
 ### Independent, model-run tests
 
 | Test | Commit | Result |
@@ -73,6 +80,7 @@ The edit is corrected.
 | The tutorial with dinov2-small on CIFAR-10, for 10 turns | e86d33f1 | Published: a loss of 0.344 and 91%. The export, scored outside: 0.3440 and 91.4%. [F1947](bugs/F1947-validator-memory.md). |
 | With SmolLM2-135M-Instruct on Code Alpaca, for **4 turns** | e86d33f1 | 0.788 and 80%, against 0.7883 and 80.3% |
 | With whisper-tiny on the Free Spoken Digit Dataset, for **4 turns** | e86d33f1 | A word error rate of 69%, against 69.2%. **`init` crashed** ([F1942](bugs/F1942-low-rank-gradient-crashes-training.md)), so the run had no initial training. |
+| Seven records with about 149,000 attempts and 289 faults, on 1, 3 and 5 replicas that lose unsynced writes | 922eb0e7 | No lost entry, fork or repeated payment. [F2144](bugs/F2144-exempt-leader-lacks-the-rules.md). **One window of 5.6 s was too short,** on overloaded cores, and is unexplained. None of 444 others was. |
 
 ## Before that
 

@@ -6,8 +6,8 @@ thread loads its model after the first poll. A quick first gate then raised `Att
 **F1155.** A validator of a large model on a busy core ignored SIGTERM for 10 minutes. By reading, its exit waited for a whole gradient or metric.
 Its threads now end at their next batch. That run was not repeated.
 
-**F1155 is open again.** A model-run reading of the tests found that two of them often took 35 to 70 s to stop their validator. `evaluate_parts`, which searches for the examples on which a task raises,
+**F1155 returned.** A model-run reading of the tests found that two of them often took 35 to 70 s to stop their validator. `evaluate_parts`, which searches for the examples on which a task raises,
 takes the worker's `CancelledError` for such an error. It bisects the sample until half of its examples have failed, and builds a new model for each part. No verdict is affected, because the job is already cancelled.
-In a copy that raised `CancelledError` again there, `test_declined_audits.py` took at most 15 s a case instead of 64.
+It now raises `CancelledError` again, and `test_declined_audits.py` takes at most 15 s a case instead of 64.
 
-Test: `tests/validator/test_worker.py`, with an expected failure for that.
+Test: `tests/validator/test_worker.py`.

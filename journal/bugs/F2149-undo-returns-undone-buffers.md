@@ -7,8 +7,9 @@ statistics, until the next turn replaced them.
 
 **Cause.** An undo returns a buffer to the turn's parent, even if that is undone.
 
-**Fix.** It returns to the nearest ancestor that is not.
+**Fix.** It returns to the newest turn that the head's lineage has and has not undone. The first fix only counted version numbers down, and an independent, model-run test showed
+on real processes that an inverse or a restore between the two turns, or a retracted inverse, misled it.
 
 **Cost.** If a buffer returns, the validator reads the later versions' records, and the weights of one more version.
 
-**Test.** `validation/test_undo.py::test_buffer_does_not_return_to_an_undone_parent`
+**Test.** `validation/test_undo.py::test_buffer_returns_to_the_newest_kept_turn`

@@ -1,4 +1,4 @@
-# F2160: with long turns, one good version stopped the chain for good
+# F2160: with long turns, one good version stopped the chain for good (partly fixed)
 
 **Found by** an independent, model-run test of the operator's tools, at 922eb0e7. It is the rest of [F1961](F1961-good-version-stops-chain.md), and the fix of [F1923](F1923-overfitted-reference-turn.md) made it more likely. No release had it.
 
@@ -37,6 +37,11 @@ The cap also keeps a diverging reference from lifting the bound above the harm o
 **Cost.** Two encodings at most and 512 forward passes for each doubling. A parent with 8 refusals costs the validator a second reference of 4 turns' steps, and so does each test of a challenge that finds harm.
 Anybody can cause the former with free refusals. On `next-byte` with 400 steps and a loaded machine, the first reference took 34 and 49 s.
 If that exceeds `gate_timeout_ms`, the turn is voided at no cost, and the next gate has the result. A stalled gate admits twice the harm of the worst length, also from a cheater.
+
+A third run on `next-byte`, with a longer timeout, refused all 12 attempts. One turn was voided while the longest reference trained for 2 minutes.
+
+**That fix caused [F2176](F2176-encoded-reference-lifts-bound.md),** so the encoding and the further steps now end with the first epoch. This reproduction then had a version after 7 refusals.
+With 1,024 secret examples, turns of 1,000 steps at 0.3 bits stay refused, which is an expected failure.
 
 **Not covered.** A client with a slow uplink sends as few as 0.27 bits. Its choice must not widen a limit, so such long turns stay refused on such a parent.
 

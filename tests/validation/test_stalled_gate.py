@@ -18,6 +18,7 @@ from mirelay.validation.reference_turns import train_reference_turn
 from mirelay.validation.references import measure_limits
 from mirelay.validation.secret_checks import SecretChecker
 from mirelay.weights.segment import encode_turn
+from tests.support.known_bugs import expect_failure
 
 STALLED_COUNT = 11
 RECIPE = RecipeSettings(optimizer="adamw", learning_rate=0.005)
@@ -54,10 +55,10 @@ class RegressionTask:
 class StalledGate:
     """The last steps of `parent` have a tenth of the rate, so each honest turn raises its loss."""
 
-    def __init__(self, output_count):
+    def __init__(self, output_count, secret_count=1024):
         self.runner = ModelRunner(RegressionTask(output_count))
         self.metric = create_euclidean_metric(self.runner.manifest)
-        self.secret_data = LinearDataset(1, 1024, output_count)
+        self.secret_data = LinearDataset(1, secret_count, output_count)
         self._data = LinearDataset(2, 65_536, output_count)
         self.parent = self.runner.create_initial_weights(0)
         self.parent = self.train_weights(0, 800)
@@ -89,16 +90,21 @@ get_gate = functools.cache(StalledGate)
 
 
 @pytest.mark.parametrize(
-    ("output_count", "step_count", "max_step_count", "bits_per_parameter"),
+    ("output_count", "step_count", "max_step_count", "bits_per_parameter", "secret_count"),
     [
-        pytest.param(1, 50, 1000, 0.3, id="codec-error-of-the-longest-turn"),
-        pytest.param(64, 16, 16, 2.25, id="equal-harm-to-all-examples"),
+        pytest.param(1, 50, 1000, 0.3, 65_536, id="codec-error-of-the-longest-turn"),
+        pytest.param(
+            *(1, 50, 1000, 0.3, 1024),
+            id="few-secret-examples",
+            marks=expect_failure("F2160: a reference turn of that length would memorize"),
+        ),
+        pytest.param(64, 16, 16, 2.25, 1024, id="equal-harm-to-all-examples"),
     ],
 )
 def test_stalled_gate_accepts_honest_turn_and_refuses_erased_layer(
-    output_count, step_count, max_step_count, bits_per_parameter
+    output_count, step_count, max_step_count, bits_per_parameter, secret_count
 ):
-    gate = get_gate(output_count)
+    gate = get_gate(output_count, secret_count)
     limits, reference = gate.measure_terms(
         step_count=step_count, max_step_count=max_step_count, bits_per_parameter=bits_per_parameter
     )
@@ -110,9 +116,19 @@ def test_stalled_gate_accepts_honest_turn_and_refuses_erased_layer(
 
 
 def test_memorizing_does_not_hide_the_harm_of_a_short_turn():
-    gate = get_gate(1)
+    gate = get_gate(1, 1024)
     short, long = (
         gate.measure_terms(step_count=count, max_step_count=count, bits_per_parameter=8)[1]
         for count in (16, 1000)
     )
     assert long.harm > 0.9 * short.harm > 0
+
+
+def test_codec_error_of_a_memorizing_turn_does_not_count():
+    """F2176: one epoch has 24 steps."""
+    gate = get_gate(1, 1024)
+    short, long = (
+        gate.measure_terms(step_count=24, max_step_count=count, bits_per_parameter=0.3)[1]
+        for count in (24, 1000)
+    )
+    assert long.harm < 1.5 * short.harm

@@ -97,11 +97,28 @@ def test_buffer_returns_only_if_no_later_turn_has_replaced_it(head_buffer, expec
     assert subtract_delta(*versions, 1).buffers["buffer"] == expected
 
 
-async def test_buffer_does_not_return_to_an_undone_parent(monkeypatch):
-    """F2149: version 3 has undone version 1, and version 2 is undone now."""
-    weights = [create_weights(0, 0, buffer) for buffer in (10, 11, 12, 12)]
-    records = [Version(index, None, item.compute_hash()) for index, item in enumerate(weights)]
-    records[3] = Version(3, 2, records[3].weights_hash, inverted_version=1)
+@pytest.mark.parametrize(
+    ("history", "undone_version", "expected"),
+    [
+        ("turn turn undo-1", 2, 0),
+        ("turn turn turn undo-1 turn undo-3", 5, 2),
+        ("turn turn restore-1 turn undo-1", 4, 0),
+        ("turn turn undo-1 restore-2", 2, 1),
+    ],
+)
+async def test_buffer_returns_to_the_newest_kept_turn(
+    monkeypatch, history, undone_version, expected
+):
+    """F2149: each turn sets the buffer to its version."""
+    weights, records = [create_weights(0, 0, 0)], [Version(0, None, "0" * 64)]
+    for version, step in enumerate(history.split(), 1):
+        kind, _, other = step.partition("-")
+        fields = {"undo": "inverted_version", "restore": "restored_version"}
+        options = {fields[kind]: int(other)} if other else {}
+        weights.append(create_weights(0, 0, version))
+        if other:
+            weights[-1] = weights[int(other) if kind == "restore" else -2]
+        records.append(Version(version, version - 1, weights[-1].compute_hash(), **options))
     client, reader, worker = AsyncMock(), AsyncMock(), AsyncMock(secret_data=range(1024))
     client.get_versions.side_effect = lambda start, count: records[start : start + count]
     reader.get_weights.side_effect = lambda index, _: SimpleNamespace(weights=weights[index])
@@ -111,11 +128,11 @@ async def test_buffer_does_not_return_to_an_undone_parent(monkeypatch):
     monkeypatch.setattr(undo, "compute_subject_hash", lambda *_: "")
     monkeypatch.setattr(undo, "upload_segment", AsyncMock())
     turn, terms = (
-        SimpleNamespace(turn_id=2, parent_version=1),
-        UndoTerms(records[3], 100, 100, False),
+        SimpleNamespace(turn_id=2, parent_version=undone_version - 1),
+        UndoTerms(records[-1], 100, 100, False),
     )
     report = await undo.undo_turn(client, None, worker, reader, turn, terms)
-    assert report.weights_hash == weights[0].compute_hash()
+    assert report.weights_hash == weights[expected].compute_hash()
 
 
 def test_mean_lacks_the_parameters_and_the_buffer_of_an_undone_turn():

@@ -10,7 +10,6 @@ from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
 from mirelay.validation.secret_gradient import compute_secret_gradient
 from mirelay.validator.worker import PausableRunner, Worker
 from tests.contributor.network import write_dataset
-from tests.support.known_bugs import expect_failure
 
 
 def test_runner_waits_for_permission_before_every_batch():
@@ -77,7 +76,6 @@ async def test_worker_counts_before_its_first_load_and_stops_at_a_batch(tmp_path
         worker.check_evaluation(worker.runner.create_initial_weights(0))
 
 
-@expect_failure("F1155: `evaluate_parts` takes the stop for an error of the task")
 def test_stopped_gradient_does_not_search_for_raising_examples(tmp_path):
     start_batch = Mock(side_effect=CancelledError)
     runner = PausableRunner(load_task("synthetic-images", TINY_TASK_OPTIONS), Mock(), start_batch)

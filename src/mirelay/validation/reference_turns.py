@@ -33,7 +33,7 @@ class ReferenceTurn(NamedTuple):
     delta: FloatArray
     """After `step_count` steps, before the codec."""
     harm: float
-    """The largest rise of the mean loss by the encoded weights, after each doubling of the steps.
+    """The largest rise of the mean loss after `step_count` steps, and encoded within one epoch.
 
     Each is that of held-out examples, up to that of the turn's own, because the harm of memorizing
     a few secret examples would excuse any submission (journal/bugs/F2160-codec-stops-chain.md).
@@ -84,15 +84,17 @@ def train_reference_turn(
     *,
     is_longest: bool = False,
 ) -> ReferenceTurn | None:
-    """Train `step_count` steps with fixed seeds, or `max_step_count` with `is_longest`.
+    """Train `step_count` steps with fixed seeds. `is_longest` adds those that repeat no example.
 
     Return None if one of the first `step_count` steps fails on `parent`.
     """
-    last_count = max(limits.step_count, is_longest * limits.max_step_count)
-    powers = (1 << exponent for exponent in range(_FIRST_EXPONENT, last_count.bit_length()))
     order = np.random.default_rng(0).permutation(len(secret_data))
     held_out, indices = np.split(order, [_HELD_OUT_COUNT])
-    indices = indices[: last_count * recipe.batch_size]
+    # Beyond one epoch it memorizes, and the codec's error of that large delta harms any example.
+    max_count = limits.max_step_count if is_longest else limits.step_count
+    encoded_count = min(max_count, len(indices) // recipe.batch_size)
+    powers = (1 << exponent for exponent in range(_FIRST_EXPONENT, encoded_count.bit_length()))
+    indices = indices[: max_count * recipe.batch_size]
     delta, max_harm = None, 0.0
     try:
         samples = [
@@ -102,12 +104,15 @@ def train_reference_turn(
         with start_recipe_session(
             runner, recipe, parent, secret_data, indices, seed=0, metric=metric
         ) as session:
-            for step_count in sorted({*powers, limits.step_count, last_count}):
+            for step_count in sorted({*powers, limits.step_count, encoded_count} - {0}):
                 while session.step_count < step_count:
                     on_step()
                     run_recipe_step(session, recipe, parent_version)
-                trained = session.get_live_weights()
-                child = _encode_child(limits, metric, parent, trained)
+                child = trained = session.get_live_weights()
+                if step_count <= encoded_count:
+                    child = _encode_child(limits, metric, parent, trained)
+                elif (size := measure_delta(metric, parent, trained)).norm > limits.max_norm:
+                    child = shrink_child(limits, parent, trained, size)
                 harm = min(float(sample.measure_harms(child).mean()) for sample in samples)
                 max_harm = max(max_harm, harm)
                 if step_count == limits.step_count:

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable
+from concurrent.futures import CancelledError
 from functools import partial
 from typing import NamedTuple
 
@@ -43,6 +44,8 @@ def evaluate_parts(
         part = pending.pop()
         try:
             results.append((part, evaluate(part)))
+        except CancelledError:
+            raise
         except Exception:  # A custom task can raise any type.
             if len(part) > 1:
                 pending += reversed(np.array_split(part, 2))

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.transfers import upload_segment
+from mirelay.ledger.lineage import iterate_lineage
 from mirelay.protocol.api import MAX_PAGE_SIZE, NO_TURN_ID, UndoTerms
 from mirelay.protocol.commands import ReportUndo
 from mirelay.protocol.reasons import Reason
@@ -63,11 +64,21 @@ async def undo_turn(
 
 
 async def _find_kept_ancestor(client: NetworkClient, version: int, head_version: int) -> Version:
-    """Return `version`, or its nearest ancestor that no inverse up to the head has undone."""
-    inverted_versions: set[int | None] = set()
-    for start in range(version + 1, head_version + 1, MAX_PAGE_SIZE):
-        page = await client.get_versions(start, min(head_version + 1 - start, MAX_PAGE_SIZE))
-        inverted_versions.update(item.inverted_version for item in page)
-    while version in inverted_versions:
-        version -= 1
-    return (await client.get_versions(version, 1))[0]
+    """Return the newest turn up to `version` that the head's lineage has and has not undone."""
+    records: dict[int, Version] = {}
+    while True:
+        inverted_versions: set[int | None] = set()
+        try:
+            for record in iterate_lineage(records.__getitem__, head_version):
+                is_kept = (
+                    record.inverted_version is None and record.version not in inverted_versions
+                )
+                if is_kept and record.version <= version:
+                    break
+                inverted_versions.add(record.inverted_version)
+        except KeyError as error:
+            start = max(error.args[0] + 1 - MAX_PAGE_SIZE, 0)
+            page = await client.get_versions(start, error.args[0] + 1 - start)
+            records |= {item.version: item for item in page}
+        else:
+            return record
