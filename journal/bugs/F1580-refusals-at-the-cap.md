@@ -54,3 +54,6 @@ Steering answers with a higher rate, by 23 to 53% with random labels, and the li
 Nothing steers the rate back up there. A line search on the contributor's own examples was not built, because those cannot show the harm of their own skew.
 
 **Tests.** `test_client_limits.py` in `tests/validation` and `tests/contributor`. In `tests/validation/test_honest_turns.py`, both expected failures: `test_few_preconditioned_turns_are_refused_near_a_plateau` and `test_few_honest_turns_are_refused`.
+
+**Only under rules 5.** An independent, model-run test found that against servers of 0.4.0 the scaling raised refusals from about 40% to 56 and 61%, probably because their steering answers it with a rate factor of up to 4.
+On new servers, they fell from 31% to 10%. The client now keeps the gate's cap for a turn of rules 4. That run was not repeated.

@@ -1,5 +1,7 @@
 """F1580: under a steered rate, the self-check scales a delta to the reference norm."""
 
+import dataclasses
+
 import pytest
 from msgspec.structs import replace
 
@@ -10,13 +12,21 @@ from mirelay.validation.public_limits import adapt_limits
 
 
 @pytest.mark.parametrize(
-    ("optimizer", "uses_client_limits", "expected"),
-    [("whitened-muon", True, 0.95), ("whitened-muon", False, 1.3), ("adamw", True, 1.3)],
+    ("optimizer", "uses_client_limits", "rules_version", "expected"),
+    [
+        ("whitened-muon", True, 5, 0.95),
+        ("whitened-muon", True, 4, 1.3),
+        ("whitened-muon", False, 5, 1.3),
+        ("adamw", True, 5, 1.3),
+    ],
 )
-async def test_norm_after_the_self_check(network, trainer, optimizer, uses_client_limits, expected):
+async def test_norm_after_the_self_check(
+    network, trainer, optimizer, uses_client_limits, rules_version, expected
+):
     parent = trainer.runner.create_initial_weights(0)
     head = HeldVersion(0, parent.compute_hash(), parent)
-    trainer.start_session(head, await fetch_terms(network.client))
+    terms = dataclasses.replace(await fetch_terms(network.client), rules_version=rules_version)
+    trainer.start_session(head, terms)
     trainer.run_step()
     rate = trainer.recipe.learning_rate or 1.0
     trainer.recipe = replace(trainer.recipe, optimizer=optimizer, learning_rate=rate)

@@ -255,6 +255,7 @@ class Trainer:
         )
         if self.recipe.epsilon is not None:  # The seeded order depends on every example.
             self.indices = np.random.default_rng().permutation(self.indices)
+        self._rules_version = terms.rules_version
         self._bits_per_parameter = terms.parameters.bits_per_parameter
         step_count = min(self.limits.max_step_count, self.recipe.count_max_steps(len(self.indices)))
         # Privacy comes first. The self-check shrinks a delta that exceeds the calibrated limits.
@@ -318,7 +319,8 @@ class Trainer:
     def check_result(self, result: EncodedTurn) -> EncodedTurn:
         """Return `result`, or a smaller delta, which no public check of the gate can reject."""
         limits = adapt_limits(self.limits, self.recipe, self.base.version)
-        if self.uses_client_limits:
+        # Validators of 0.4.0 answer smaller deltas with too high a rate.
+        if self.uses_client_limits and self._rules_version >= 5:
             limits = derive_client_limits(limits, self.recipe)
         parent, shrink_count = self.base.weights, 0
         while True:
