@@ -1,9 +1,13 @@
 """A labelled password is found in wrapped text, in XML, and before its label (F1972)."""
 
+import re
+
 import pytest
 
+from mirelay.tasks.text import secrets
 from mirelay.tasks.text.formats import TextFormat, use_text_format
 from mirelay.tasks.text.secrets import has_secret
+from tests.support.known_bugs import expect_failure
 
 TEMPLATES = [
     *("The wifi password is {}", "The password for the guest network is {} today."),
@@ -19,6 +23,10 @@ TEMPLATES = [
     *("Password: ``` {} ```", "Password: ```text {} ```", 'password: str = "{}"'),
     *("__Password:__ {}", "- name: DB_PASSWORD value: {}", "<td>Password</td> <td>{}</td>"),
     *("<key>Password</key> <string>{}</string>", "'pass' => '{}'", "password := `{}`"),
+    # F2194
+    *("## Password {}", "<b>Password</b><br>{}", "Password: - {} (for the router)"),
+    *('$dbpass = "{}";', 'dbPass: "{}"', 'source.setPassword("{}");', "[b]Password:[/b] {}"),
+    *('password: Optional[str] = "{}"', "Password: ~~~ {} ~~~", "| pass | {} |"),
 ]
 
 
@@ -67,10 +75,29 @@ def test_password_of_letters_is_found_in_xml(value):
         *("Enter the password, step2a follows.", "| Password | 12-character minimum |"),
         *("first pass: 12 errors", "bypass: option1"),
         *("Convert the password to\nbytes(32)", "What is my password?"),
+        *("| test_add | PASS | 1200ms |", "<td>Pass</td><td>2024-01-15T10</td>"),
+        *("## Password policy", "setPassword(value1)", "renderPass: shadow2d"),
     ],
 )
 def test_prose_about_passwords_is_usable(text):
     assert not has_secret(text)
+
+
+@pytest.mark.parametrize("tag", ["</td>", "</th>", "</dt>", "</key>", "<br>", "<br/>"])
+def test_delimiter_is_not_also_markup(tag):
+    """F2195: each repetition of a tag with both meanings doubled the time of a search."""
+    assert re.fullmatch(secrets._DELIMITER, tag)
+    assert not re.fullmatch(secrets._MARKUP, tag)
+    assert not has_secret("password" + tag * 40)
+
+
+@expect_failure("F2194: the value looks like a placeholder, or the tag is too long")
+@pytest.mark.parametrize(
+    "template",
+    ["Password: <{}>", "Password: ({})", "Password: [{}]", f'Password: <i id="{"a " * 50}">{{}}'],
+)
+def test_password_is_found_in_brackets_and_after_a_long_tag(template):
+    assert has_secret(template.format("Zebra4000") + " for the router")
 
 
 @pytest.mark.parametrize("text", ["<password>Zebra7Lake</password>", "Zebra7Lake is my password"])

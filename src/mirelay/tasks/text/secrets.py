@@ -120,12 +120,20 @@ _OTHER_PASS = re.compile(
 _ANY_LABEL = re.compile(f"{_PASSWORD_LABEL}|pass")
 _QUOTED_LINE_BREAK = re.compile(r"\n[> \t]*")
 _CONTEXT_LENGTH = 256
-# Quotes, emphasis, closing brackets, tags, a code fence, a string's type or a field named `value`.
+_DELIMITER_TAG = r"(?:</(?:t[dh]|dt|key)>|<br ?/?>)"
+# Quotes, emphasis, closing brackets, tags, a code fence, a bullet, a string's type or a field named
+# `value`. A tag that also matched `_DELIMITER` would double a search's time at each repetition.
 _MARKUP = (
-    r"""(?:```[a-z]{1,16} |[ "'`*_)\]“”«»„]|</?[a-z][^<>]{0,80}>|<!\[cdata\[|&nbsp;"""
-    r"""|\b(?:str|string|value)\b|\b[bru](?=["']))"""
+    r"""(?:(?:```|~~~)[a-z]{1,16} |~~~|[ "'`*_)\]“”«»„]|<!\[cdata\[|&nbsp;|\[/?[biu]\]|[-•] """
+    rf"|(?!{_DELIMITER_TAG})</?[a-z][^<>]{{0,80}}>"
+    r"""|\boptional\[|\b(?:str|string|value)\b|\b[bru](?=["']))"""
 )
-_DELIMITER = r"""(?:[:=|>→]|->|(?<=["']), ?(?=["'])|</(?:t[dh]|dt|key)>)"""
+_DELIMITER = rf"""(?:[:=|>→]|->|(?<=["']), ?(?=["'])|\((?=["'])|{_DELIMITER_TAG})"""
+# In a table, `pass` before a duration or a date is the result of a test.
+_SHORT_LABEL = (
+    r"(?<![a-z])(?:db|sql|mysql|ftp|smtp|ssh|mail|wifi|user|admin|root)?pass"
+    r"(?! ?(?:\||</td> ?<td>) ?(?:[\d.]+[mnuμ]s|\d{4}-\d\d-\d\d(?:t[\d:.z+-]+)?)[ |<])"
+)
 # Between a label and its value in any layout: markup with at least one delimiter.
 _SEPARATOR = rf"{_MARKUP}{{0,12}}{_DELIMITER}(?:{_DELIMITER}|{_MARKUP}){{0,16}}"
 # Any whitespace separates the words, because a line can be wrapped anywhere.
@@ -134,7 +142,7 @@ _WRAPPED_CREDENTIAL = re.compile(
     r"(?: (?:for|to|of|on|at|i use|we use)(?: [^\s:]{1,30}){0,4}?)?"
     rf"(?:{_SEPARATOR}| (?:(?:is|was|ist|lautet|est|es|é|will be|has been)"
     r"(?: (?:now|still|just|(?:set|reset|changed) to))?|as|to):? )"
-    rf"|(?<![a-z])pass{_SEPARATOR})"
+    rf"|{_SHORT_LABEL}{_SEPARATOR}|# {_PASSWORD_LABEL} )"
     rf"{_OPENING}{_SYMBOL_VALUE}"
     r"|<[\w:-]{0,24}(?:password|passwd|passphrase|pwd)>"
     rf" ?{_DESCRIPTION}[\w!@#][^\s<]{{5,128}} ?</"
