@@ -83,6 +83,29 @@ async def test_outdated_record_stops_private_turns(network, set_epsilon, tmp_pat
         await start_session(state)
 
 
+async def test_new_data_applies_until_a_result_is_submitted(network, set_epsilon):
+    """F2193"""
+
+    class InterruptedContributor(CrashingContributor):
+        start_session = ScriptedContributor.start_session
+
+        async def submit_result(self, turn, result):
+            raise InterruptedError
+
+    set_epsilon(8)
+    await start_session(state := await network.create_account())
+    await network.contribute(state)
+    state.used_examples_path.unlink()
+    state.new_data_marker_path.touch()
+    with pytest.raises(InterruptedError):
+        await network.contribute(
+            state, network.create_options(seed=2), contributor_type=InterruptedContributor
+        )
+    await start_session(state)
+    await network.contribute(state, network.create_options(seed=2))
+    assert not state.new_data_marker_path.exists()
+
+
 async def test_agreement_during_a_pending_turn_is_recorded(network, set_epsilon):
     """F1971"""
     set_epsilon(8)

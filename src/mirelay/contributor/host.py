@@ -243,6 +243,7 @@ class Contributor(Worker):
         await self.send_if_allowed(
             result.example_ids, lambda: self.client.submit_request(self.key, request)
         )
+        self.device.directory.new_data_marker_path.unlink(missing_ok=True)
 
     async def withdraw_turn(self, turn_id: int, cause: WithdrawalCause) -> None:
         await self.client.submit_request(self.key, WithdrawTurn(turn_id, cause))
@@ -408,7 +409,6 @@ class Contributor(Worker):
                 turn.parent_version + 1, result.weights_hash, result.example_ids, self._saved_hash
             )
             self._saved_hash = result.weights_hash
-            self.device.directory.new_data_marker_path.unlink(missing_ok=True)
             try:
                 save_encoded_turn(self.device.directory.submission_path, turn, result)
             except OSError as error:
