@@ -15,7 +15,7 @@ The first messages that a conversation shares with an excluded one are left to t
 **Choices.** Content-defined windows would need the same density for the same guarantee, and would leave gaps in the coverage. 750 letters is a judgment: it lies between the headers and footers of F1936 (up to 560) and the quotation of F1937 (875).
 Ignoring text that many items share cannot tell a footer from a quoted letter, which leaked (F2054). A skipped and listed item is the smaller harm.
 
-**Limit.** The messages after a conversation's last reply store no windows. Nor does a single record that was excluded in the review of 0.4.0.
+**Limit.** The messages after a conversation's last reply store no windows. A record that was excluded in the review of 0.4.0 gets them later ([F2190](F2190-record-excluded-by-release.md)).
 
 **Cost.** [F2052](F2052-long-shared-footer.md) is wider. A footer of 750 to 4,096 letters in more than 4 files was spared, and now skips them. Conversations that are half template, or share 750 letters of one, are skipped with an excluded one.
 The case of F1936's test with a footer of 2,800 letters thus became an expected failure, while two expected failures for leaks (F1937, F2054) now pass.

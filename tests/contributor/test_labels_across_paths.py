@@ -7,6 +7,7 @@ from mirelay.contributor.review.session import Decision, ReviewSession
 from tests.contributor.selection_workspace import TASK, pack_ids, try_upload
 from tests.contributor.selection_workspace import workspace as workspace
 from tests.contributor.test_review import list_keys
+from tests.support.known_bugs import expect_failure
 from tests.tasks.photo_files import write_photos
 
 
@@ -40,6 +41,19 @@ async def test_label_follows_a_photo_that_is_retagged_and_renamed(workspace):
     while path.stat().st_size == len(content) or path.stat().st_ctime_ns == scan_ns:
         path.write_bytes(content[:2] + b"\xff\xfe\x00\x09Holiday" + content[2:])  # A comment.
     assert workspace.list_labels() == {"cat/1.jpg": 0, "cat/holiday.jpg": 1}
+
+
+@expect_failure("F2199: moving a directory keeps the change times of its files")
+async def test_label_follows_a_retagged_photo_whose_directory_is_moved_in(workspace, tmp_path):
+    (await label_photo(workspace, ""))("dog")
+    (outside := tmp_path / "outside").mkdir()
+    content = (path := workspace.root / "inbox/2.jpg").read_bytes()
+    (outside / "holiday.jpg").write_bytes(content[:2] + b"\xff\xfe\x00\x09Holiday" + content[2:])
+    path.unlink()
+    (workspace.root / "cat/1.jpg").touch()
+    workspace.list_labels()
+    outside.rename(workspace.root / "cat/album")
+    assert workspace.list_labels() == {"cat/1.jpg": 0, "cat/album/holiday.jpg": 1}
 
 
 @pytest.mark.parametrize(("class_name", "expected"), [("", None), ("dog", 1)])

@@ -8,6 +8,7 @@ import msgspec
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.transfers import download_blob
 from mirelay.protocol.network import TaskSpecification
+from mirelay.storage.blobs import has_file_hash
 from mirelay.storage.files import create_directory
 
 _PROCESSOR_NAME = "processor.json"
@@ -24,7 +25,10 @@ async def fetch_task(client: NetworkClient, directory: Path) -> TaskSpecificatio
 
 def find_downloaded_task(task: TaskSpecification, directory: Path) -> TaskSpecification | None:
     """Return the result of an earlier `fetch_task`, or None if that needs a download."""
-    is_complete = task.processor is msgspec.UNSET or (directory / _PROCESSOR_NAME).exists()
+    path = directory / _PROCESSOR_NAME
+    is_complete = task.processor is msgspec.UNSET or (
+        path.exists() and has_file_hash(path, task.processor.hash)
+    )
     return _add_processor_path(task, directory) if is_complete else None
 
 

@@ -162,12 +162,17 @@ def _store_contents(
         if related is None or not (selection.exclude_patterns or selection.review.exclusions):
             continue
         dropped_patterns = frozenset() if key == own_key else own.selection.dropped_patterns
-        hidden_files = _list_hidden_files(root, related, dropped_patterns, scan_data())
         # A record that covered itself would grow with every call.
-        files = [f for f in (*list_files(), *hidden_files) if not f.path.startswith(state_prefixes)]
+        files = [f for f in list_files() if not f.path.startswith(state_prefixes)]
         by_pattern, by_path = _group_excluded_files(related, dropped_patterns, files)
+        hidden_groups = _group_hidden_files(root, related, dropped_patterns, scan_data())
+        for group, hidden_group in zip((by_pattern, by_path), hidden_groups, strict=True):
+            for path, covered in hidden_group.items():
+                group[path] += (f for f in covered if not f.path.startswith(state_prefixes))
         pattern_contents = read_new_contents(selection.pattern_contents, by_pattern)
         path_contents = read_new_contents(selection.review.exclusions, by_path)
+        if task.name == "chat":
+            path_contents |= _read_record_contents(task, root, related, files)
         if pattern_contents or path_contents:
             update = functools.partial(_add_contents, pattern_contents, path_contents)
             update_record(directory, key, update)
@@ -190,6 +195,32 @@ def _store_contents(
         store_origin(directory, data_path, list_files())
 
 
+def _read_record_contents(
+    task: TaskSpecification, root: Path, related: RelatedSelection, files: Iterable[PhotoFile]
+) -> _Contents:
+    """Return the fingerprints of the records that version 0.4.0 excluded only by their ids."""
+    by_file, contents = defaultdict[bytes, list[Exclusion]](list), _Contents()
+    for item in related.selection.review.exclusions:
+        path, _, line_number = item.path.rpartition(b":")
+        if line_number.isdigit() and not (item.fingerprints or item.file_keys):
+            by_file[path].append(item)
+    for file in files if by_file else ():
+        paths = related.translate_path(file.path)
+        if not (items := [item for path in paths for item in by_file.get(path, ())]):
+            continue
+        from mirelay.tasks.sequences.readers import create_reader  # It needs extras.
+
+        reader = create_reader(task.name, msgspec.json.decode(task.options_json))
+        ids, keys = (i for item in items for i in item.ids), frozenset([_get_file_key(file)])
+        with suppress(OSError):
+            by_id = reader.read_fingerprints(root / os.fsdecode(file.path), ids)
+            for item in items:
+                fingerprints = b"".join({by_id[example_id] for example_id in item.ids})
+                new = Exclusion(item.path, frozenset(), file_keys=keys, fingerprints=fingerprints)
+                contents[item.path] = contents.get(item.path, new).add_contents(new)
+    return contents
+
+
 def _can_be_excluded(directory: Path) -> bool:
     """Thumbnails, libraries and version histories stay unread, since they copy all files."""
     return not directory.name.startswith(".") and find_exclusion(directory) in (
@@ -198,32 +229,46 @@ def _can_be_excluded(directory: Path) -> bool:
     )
 
 
-def _list_hidden_files(
+def _group_hidden_files(
     root: Path, related: RelatedSelection, dropped_patterns: frozenset[bytes], scan: Scan
-) -> list[PhotoFile]:
-    """Return the files of the hidden or deleted paths that an exclusion covers.
+) -> tuple[dict[bytes, list[PhotoFile]], ...]:
+    """Like `_group_excluded_files`, for the files in the hidden or deleted paths of `scan`.
 
     Programs keep their data in directories with a leading dot, so a pattern must name such a one.
+    This runs before each upload, so only the paths of `scan` are matched, and not each file.
     """
     entries = (
         PhotoFile(path, "", 0) for path, reason in scan.skipped_paths if reason in _HIDDEN_REASONS
     )
     groups = _group_excluded_files(related, dropped_patterns, entries)
-    files, named = [], {Path(os.fsdecode(key)).name for group in groups for key in group}
-    for entry in sorted({item for group in groups for items in group.values() for item in items}):
-        paths = [top_path := root / os.fsdecode(entry.path)]
-        if top_path.name.startswith(".") and top_path.name not in named and top_path.is_dir():
-            continue
-        for parent, directory_names, names in os.walk(top_path):
-            paths += (Path(parent, name) for name in names)
-            directory_names[:] = [
-                name for name in directory_names if _can_be_excluded(Path(parent, name))
-            ]
-        for path in paths:
-            with suppress(OSError):
-                if stat.S_ISREG((status := path.stat()).st_mode):
-                    relative_path = os.fsencode(path.relative_to(root).as_posix())
-                    files.append(PhotoFile(relative_path, format_stamp(status), 0))
+    named = {Path(os.fsdecode(key)).name for group in groups for key in group}
+
+    @functools.cache
+    def list_files(entry: PhotoFile) -> list[PhotoFile]:
+        path = root / os.fsdecode(entry.path)
+        is_unnamed = path.name.startswith(".") and path.name not in named and path.is_dir()
+        return [] if is_unnamed else _list_hidden_files(root, entry.path)
+
+    return tuple(
+        {key: [f for entry in items for f in list_files(entry)] for key, items in group.items()}
+        for group in groups
+    )
+
+
+def _list_hidden_files(root: Path, top_path: bytes) -> list[PhotoFile]:
+    """`top_path` is a file or directory. It and the results are relative to `root`."""
+    paths, files, root_prefix = [top_path], [], bytes(root) + b"/"
+    for parent, directory_names, names in os.walk(root / os.fsdecode(top_path)):
+        prefix = os.fsencode(Path(parent).relative_to(root).as_posix()) + b"/"
+        paths += (prefix + os.fsencode(name) for name in names)
+        directory_names[:] = [
+            name for name in directory_names if _can_be_excluded(Path(parent, name))
+        ]
+    for path in paths:
+        with suppress(OSError):
+            status = os.stat(root_prefix + path)  # noqa: PTH116
+            if stat.S_ISREG(status.st_mode):
+                files.append(PhotoFile(path, format_stamp(status), 0))
     return files
 
 

@@ -17,6 +17,14 @@ _ROLES = {
 _PROMPT_KEYS = ("instruction", "prompt", "question", "context", "input")
 _REPLY_KEYS = ("completion", "output", "response", "answer")
 _SYSTEM_KEYS = ("system", "system_prompt", "system_message")
+_JSON_STRING = r'"(?:[^"\\]|\\.)*+"?'
+_JSON_ROLE = r'"(?:role|from)"\s*:\s*"(?:system|developer)"'
+_JSON_CONTENT = rf'"(?:content|value)"\s*:\s*{_JSON_STRING}'
+_JSON_SYSTEM_PROMPT = re.compile(
+    rf"{_JSON_ROLE}\s*,\s*{_JSON_CONTENT}|{_JSON_CONTENT}\s*,\s*{_JSON_ROLE}"
+    rf'|"(?:{"|".join(_SYSTEM_KEYS)})"\s*:\s*{_JSON_STRING}'.encode(),
+    re.IGNORECASE,
+)
 _END_TOKEN = re.compile(r"\s*(?:</s>|<\|\w+\|>)$")
 # What a template puts between a question and its reply, such as `### Response:` or `[/INST]`.
 _MARKERS = re.compile(r"(?:[\s#]|<[^<>\s]*>|\[/?\w+\]|\w++:|assistant|model)*+")
@@ -71,6 +79,11 @@ def list_record_texts(record: Mapping[str, Any]) -> list[str]:
             if _ROLES.get(str(role).lower()) != "system":
                 pending.append([item for key, item in fields.items() if key not in _SYSTEM_KEYS])
     return texts
+
+
+def remove_system_prompts(content: bytes) -> bytes:
+    """`content` is JSON that cannot be parsed, in an encoding that extends ASCII or in UTF-16."""
+    return _JSON_SYSTEM_PROMPT.sub(b"", content.replace(b"\0", b""))
 
 
 def parse_content(content: Any, keeps_indentation: bool = False) -> str:

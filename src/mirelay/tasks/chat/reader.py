@@ -17,6 +17,7 @@ from mirelay.tasks.chat.conversations import (
     list_record_texts,
     parse_content,
     parse_conversation,
+    remove_system_prompts,
 )
 from mirelay.tasks.data.selection import Exclusion, compute_content_id, get_active_review
 from mirelay.tasks.photos.decoding import SkipReason
@@ -74,7 +75,8 @@ class ChatReader(ExampleReader):
         if self.fingerprints or path.suffix.lower() not in self.suffixes:
             return contents
         with path.open("rb") as file:
-            return replace(contents, fingerprints=compute_fingerprints([file.read(MAX_TEXT_BYTES)]))
+            content = remove_system_prompts(file.read(MAX_TEXT_BYTES))
+        return replace(contents, fingerprints=compute_fingerprints([content]))
 
     def _read_files(self, paths: list[Path]) -> None:
         skipped_count = len(self.skipped_items)

@@ -73,6 +73,7 @@ class ExampleReader(ABC):
         self.content_ids = defaultdict[tuple[bytes, int], set[bytes]](set)
         self.fingerprints: dict[tuple[bytes, int], bytes] = {}
         self.collects_fingerprints = False  # Only an exclusion needs them.
+        self._locations_by_id: dict[bytes, set[tuple[bytes, int]]] = {}  # Only the requested ids.
         self._byte_count, self._root, self._location = 0, Path(), (Path(), 0)
         self._tokenizer = load_tokenizer(processor_file)
         self._special_token_pattern = compile_special_tokens(self._tokenizer)
@@ -105,6 +106,15 @@ class ExampleReader(ABC):
         self._read_files([path] if path.suffix.lower() in self.suffixes else [])
         ids = frozenset[bytes]().union(*self.content_ids.values())
         return Exclusion(b"", ids, fingerprints=b"".join(self.fingerprints.values()))
+
+    def read_fingerprints(self, path: Path, ids: Iterable[bytes]) -> dict[bytes, bytes]:
+        """For each of `ids`, return the fingerprints of the records in `path` that it excludes."""
+        self._locations_by_id = {example_id: set() for example_id in ids}
+        self.read_contents(path)
+        return {
+            example_id: b"".join(self.fingerprints.get(location, b"") for location in locations)
+            for example_id, locations in self._locations_by_id.items()
+        }
 
     def skip_examples(self, digests: Iterable[bytes], reason: str) -> None:
         """Remove and list examples that `read_path` has added."""
@@ -173,6 +183,9 @@ class ExampleReader(ABC):
             ids.add(compute_content_id(b"samples", example.samples.tobytes()))
         self.content_ids[self._get_location()] |= ids
         earlier_hashes = [alias.compute_hash(), *alias.iterate_prefix_hashes()] if alias else []
+        if self._locations_by_id:
+            for item in (digest, *example.iterate_prefix_hashes(), *earlier_hashes):
+                self._locations_by_id.get(item[:EXAMPLE_ID_BYTES], set()).add(self._get_location())
         if review.excluded_ids and (
             not review.excluded_ids.isdisjoint(ids)
             or any(map(review.is_excluded, (*example.iterate_prefix_hashes(), *earlier_hashes)))
