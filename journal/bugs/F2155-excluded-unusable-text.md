@@ -11,3 +11,6 @@
 **Limit.** In another encoding, only runs of 32 ASCII letters and digits match, so a text with many other letters is missed.
 
 **Test.** `test_exclusion_of_an_unusable_item_covers_its_usable_copy` in `tests/contributor/test_exclusion_rule.py`. All 5 cases failed before.
+
+**Still open.** An independent, model-run test had copies trained on for Russian text in UTF-16, French text in Windows-1252, a truncated last record of JSONL, and truncated JSON with `\u` escapes.
+No fix was tried. `test_exclusion_of_an_undecodable_file_covers_its_usable_copy` is expected to fail.

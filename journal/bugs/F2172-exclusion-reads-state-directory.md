@@ -12,3 +12,5 @@ every program's data.
 **Cost.** The files of an unnamed directory with a leading dot cover no copies.
 
 **Tests.** `test_exclusion_does_not_read_the_state_directory` and `test_exclusion_reads_no_unnamed_directory_of_a_program` in `tests/contributor`
+
+**Case.** That fix compared the name exactly, although a pattern ignores case, so `--exclude .journal` read nothing of `.Journal`. An independent, model-run test found it. Both are now normalized: `test_excluded_hidden_album_covers_its_copies`.

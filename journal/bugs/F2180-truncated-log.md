@@ -13,3 +13,6 @@
 **Cost.** None.
 
 **Test.** The `truncated` cases of `tests/consensus/test_log_salvage.py`.
+
+**The lost interior page is open.** An independent, model-run test removed the last 64 kB of a log of 2.2 MB, just after SQLite had split its root. The salvage kept 0 of 1,069 entries.
+A scan of the leaf pages, whose chained checksums prove a prefix, was not tried. `test_salvage_keeps_the_entries_before_a_lost_interior_page` is expected to fail.

@@ -20,6 +20,7 @@ from mirelay.tasks.sequences.readers import create_reader
 from mirelay.tasks.text.edited_copies import compute_fingerprints, has_excluded_text
 from tests.contributor.test_edited_copies import chat  # noqa: F401
 from tests.contributor.test_review import list_keys, start_session
+from tests.support.known_bugs import expect_failure
 from tests.tasks.sequence_models import create_conversation, write_records
 
 KINDS = ("file", "record", "prompt", "reply", "exchange")
@@ -176,7 +177,7 @@ def test_many_excluded_records_stay_small(tmp_path):
         tracemalloc.stop()
 
 
-@pytest.mark.parametrize("kind", ["utf-16", "cp1252", "tools", "weight", "no reply"])
+@pytest.mark.parametrize("kind", ["utf-16", "cp1252", "tools", "weight", "no reply", "last prompt"])
 def test_exclusion_of_an_unusable_item_covers_its_usable_copy(specification, tmp_path, kind):
     """F2155"""
     generator, root = random.Random(0), tmp_path / "data"
@@ -186,6 +187,7 @@ def test_exclusion_of_an_unusable_item_covers_its_usable_copy(specification, tmp
     records = {
         "tools": record | {"tools": [{"name": "search"}]},
         "weight": record | {"weight": 0},
+        "last prompt": create_conversation("Go", "Yes", text) | {"system": system},  # F2178
         "no reply": {
             "messages": [{"role": "system", "content": system}, {"role": "user", "content": text}]
         },
@@ -200,3 +202,22 @@ def test_exclusion_of_an_unusable_item_covers_its_usable_copy(specification, tmp
     confirm_selection(state, specification, root, exclude=["omit.*"])
     refresh_selection(state, specification, root)
     assert list_excluded_items(specification, tmp_path) == {b"copy.md"}
+
+
+@expect_failure("F2155: the bytes of a file that cannot be parsed are not decoded")
+@pytest.mark.parametrize("kind", ["utf-16", "escaped", "last record"])
+def test_exclusion_of_an_undecodable_file_covers_its_usable_copy(specification, tmp_path, kind):
+    generator, root = random.Random(0), tmp_path / "data"
+    root.mkdir()
+    text = "".join(chr(0x430 + generator.randrange(32)) for _ in range(400))
+    record = json.dumps({"text": text}, ensure_ascii=kind == "escaped")[:-2]
+    if kind == "utf-16":
+        (root / "omit.txt").write_text(text, kind)
+    else:
+        first = json.dumps({"text": draw_letters(generator, 400)}) + "\n"
+        (root / "omit.jsonl").write_text(first * (kind == "last record") + record)
+    write_item(root, "copy", "file", text, generator)
+    (state := StateDirectory(tmp_path / "state")).path.mkdir()
+    confirm_selection(state, specification, root, exclude=["omit.*"])
+    with refresh_selection(state, specification, root).activate():
+        assert has_excluded_text(text.encode())

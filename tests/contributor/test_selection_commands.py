@@ -86,7 +86,9 @@ def test_failed_command_stores_the_excluded_content(workspace, run_command, monk
     assert set(workspace.list_labels()) == {"cat/All/2.jpg"}
 
 
-@pytest.mark.parametrize("album", ["Marked", "Hidden", ".kids", "Trash", "Family/Hidden/2020"])
+@pytest.mark.parametrize(
+    "album", ["Marked", "Hidden", ".kids", ".Kids", "Trash", "Family/Hidden/2020"]
+)
 def test_excluded_hidden_album_covers_its_copies(workspace, album):
     """F2142: its thumbnails and version histories, which can copy any photo, do not count."""
     write_photos(workspace.root / "cat/All", [1, 2])
@@ -95,7 +97,7 @@ def test_excluded_hidden_album_covers_its_copies(workspace, album):
     if album == "Marked":
         (path / ".nomedia").touch()
     assert len(workspace.list_labels()) == 2
-    workspace.run_command(exclude=[album.partition("/")[0]])
+    workspace.run_command(exclude=[album.partition("/")[0].lower()])
     assert set(workspace.list_labels()) == {"cat/All/2.jpg"}
 
 

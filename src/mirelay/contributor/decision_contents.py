@@ -50,7 +50,7 @@ from mirelay.tasks.photos.decoding import (
 from mirelay.tasks.photos.exclusions import find_exclusion
 from mirelay.tasks.photos.identity import compute_content_hash
 from mirelay.tasks.photos.index import compute_photo_hash
-from mirelay.tasks.photos.options import PHOTO_OPTION_TYPES, PhotoOptions
+from mirelay.tasks.photos.options import PHOTO_OPTION_TYPES, PhotoOptions, normalize_class_name
 from mirelay.tasks.photos.scanning import PhotoFile, Scan, format_stamp, scan_directory
 from mirelay.tasks.photos.similarity import compute_signature
 from mirelay.tasks.sequences.options import SEQUENCE_SUFFIXES
@@ -241,12 +241,13 @@ def _group_hidden_files(
         PhotoFile(path, "", 0) for path, reason in scan.skipped_paths if reason in _HIDDEN_REASONS
     )
     groups = _group_excluded_files(related, dropped_patterns, entries)
-    named = {Path(os.fsdecode(key)).name for group in groups for key in group}
+    named = {normalize_class_name(Path(os.fsdecode(key)).name) for group in groups for key in group}
 
     @functools.cache
     def list_files(entry: PhotoFile) -> list[PhotoFile]:
         path = root / os.fsdecode(entry.path)
-        is_unnamed = path.name.startswith(".") and path.name not in named and path.is_dir()
+        name = normalize_class_name(path.name)
+        is_unnamed = name.startswith(".") and name not in named and path.is_dir()
         return [] if is_unnamed else _list_hidden_files(root, entry.path)
 
     return tuple(

@@ -121,6 +121,10 @@ class ChatReader(ExampleReader):
         # This records the content for an exclusion. An earlier export may pass the filters below.
         replies = (item.content for item in dialogue if item.role == "assistant")
         self._store_fingerprints(contents, max(replies, key=len, default=""))
+        if self.collects_fingerprints:  # `messages` ends with the last reply that is trained.
+            for text in set(map(str.strip, list_record_texts(record))).difference(contents):
+                fingerprints = compute_fingerprints([text.encode(errors="replace")])
+                self.fingerprints[self._get_location()] += fingerprints
         shared_count = self._check_branch(contents, _count_identifying_messages(dialogue))
         system = [item.content for item in messages if item.role == "system"]
         if any(has_excluded_text("".join(p).encode()) for p in (contents[shared_count:], system)):
