@@ -70,6 +70,7 @@ The edit is corrected.
 | With `--photos` (CIFAR-10) and `--power-loss`, seed 3001, twice | 5c233f3a | **No verdict.** A disk image returned EIO after its remount, probably because another mount namespace held it. In a namespace of its own, fast cores used up the collections, which now repeat. |
 | The same, seed 3002, in 50 minutes without an intervention | 8ca13a6b | **Failed** on one download, which a bit flip overtook ([F2175](bugs/F2175-download-has-later-damage.md)). No other violation in 710,634 exchanges, 72 power losses and the restore, with all required coverage. |
 | `scenarios/faults.toml`, seed 3003, on 9 shared cores | c1a4133e | No violation in 1,010 faults and 800 accepted turns. None of 867 honest turns lost a credit, and 28 were refused. The gate accepted 2 of 19 `noise` turns. At p95, a commit followed a kill of the leader after 1.5 s, a pause after **3.9 s**, and a partition after **3.2 s**. |
+| Promise check, seed 3004 | a0596bfb | **Failed:** the gate accepted 5 harmful turns, and 2 of them earned 1 credit each (F68). No other check failed, and every mutation was detected. |
 
 ### Independent, model-run tests
 

@@ -13,3 +13,5 @@
 **Still open.** A value in brackets before more text, which looks like a placeholder, and one after a tag of over 80 characters. No fix was tried.
 
 **Tests.** `tests/tasks/test_password_layouts.py`. `test_password_is_found_in_brackets_and_after_a_long_tag` is expected to fail.
+
+A later independent, model-run test also missed `<h2>Password</h2><p>V</p>` and `mysql -u root -pV` in direct calls. Both are expected failures.

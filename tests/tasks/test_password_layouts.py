@@ -91,10 +91,17 @@ def test_delimiter_is_not_also_markup(tag):
     assert not has_secret("password" + tag * 40)
 
 
-@expect_failure("F2194: the value looks like a placeholder, or the tag is too long")
+@expect_failure("F2194: the value looks like a placeholder, or its label is not recognized")
 @pytest.mark.parametrize(
     "template",
-    ["Password: <{}>", "Password: ({})", "Password: [{}]", f'Password: <i id="{"a " * 50}">{{}}'],
+    [
+        *("Password: <{}>", "Password: ({})", "Password: [{}]"),
+        *(
+            f'Password: <i id="{"a " * 50}">{{}}',
+            "<h2>Password</h2><p>{}</p>",
+            "mysql -u root -p{}",
+        ),
+    ],
 )
 def test_password_is_found_in_brackets_and_after_a_long_tag(template):
     assert has_secret(template.format("Zebra4000") + " for the router")
