@@ -1,11 +1,13 @@
 """Frozen blobs survive lost and corrupt copies, and reach clients from every source."""
 
+import contextlib
 import mmap
 import os
 import shutil
 from contextlib import AsyncExitStack
 from dataclasses import replace
 
+import aiohttp
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
@@ -172,17 +174,20 @@ async def test_silent_damage_is_repaired_before_the_next_use(start_network, tmp_
     assert_equal_tensors((await synchronizer.get_weights(0)).frozen, create_frozen_weights().frozen)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="F2175: it is verified only before the download")
 async def test_replica_serves_no_damage_from_after_its_verification(start_network):
-    """A write to a dirty mapped page changes no stamp, unless it races with the writeback."""
+    """F2175. A write to a dirty mapped page changes no stamp, unless a writeback intervenes."""
     network, route = await start_network(), "/v1/versions/0/weights"
     path = max(list_blob_paths(network, 0), key=lambda item: item.stat().st_size)
     with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as content:
         content[len(content) // 2] = content[len(content) // 2]
         expected = (await network.fetch_raw(0, route)).body
         content[len(content) // 2] ^= 1
-        is_intact = (await network.fetch_raw(0, route)).body == expected
-    assert is_intact
+        with contextlib.suppress(aiohttp.ClientPayloadError):
+            response = await network.send_raw(0, "GET", route)
+            is_intact = response.body == expected
+            assert response.status == 503 or is_intact
+        content[len(content) // 2] ^= 1
+    assert (await network.fetch_raw(0, route)).body == expected
 
 
 async def test_backup_verifies_and_restores_the_blobs(start_network, tmp_path):

@@ -67,7 +67,7 @@ async def test_stored_weights_do_not_wait_for_a_replay(network, monkeypatch):
         replay_turns(*arguments)
 
     monkeypatch.setattr(rebuilder, "replay_turns", replay_when_released)
-    monkeypatch.setattr(served_files._VerifiedFiles, "__contains__", lambda self, path: False)
+    monkeypatch.setattr(served_files._VerifiedFiles, "find_file", lambda self, path: None)
     delete_snapshots(network)
     rebuilt = asyncio.create_task(get_weights(network, 5))
     try:

@@ -93,7 +93,7 @@ def test_running_survivor_recovers_after_discarding_the_releases_of_lost_entries
 @pytest.mark.parametrize(("conflict", "expected_index"), [(None, LOST_HISTORY_LENGTH), ("Yes.", 0)])
 async def test_replica_that_knows_of_its_conflict_releases_nothing(conflict, expected_index):
     runtime, files = Mock(history_conflict=conflict), AsyncMock()
-    runtime.core.is_serving, files.find_blob_path.return_value = False, None
+    runtime.core.is_serving, files.find_blob_file.return_value = False, None
     runtime.core.inventory.get_release_index.return_value = LOST_HISTORY_LENGTH
     with pytest.raises(RequestError) as error:
         await ReadApi(runtime, files, Mock()).get_any_blob(Mock(match_info={"hash": SEGMENT.hash}))

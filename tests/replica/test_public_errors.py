@@ -18,5 +18,5 @@ async def test_storage_error_names_its_cause_but_no_path(host, monkeypatch):
     monkeypatch.setattr(host.store, "verify", fail_verification)
     files = ServedFiles(host, host.store, None, host.repair, None)
     with pytest.raises(RequestError, match="Too many open files") as error:
-        await files.find_blob_path("0" * 64)
+        await files.find_blob_file("0" * 64)
     assert "private" not in str(error.value)

@@ -118,7 +118,7 @@ async def test_blob_that_is_collected_after_its_verification_is_absent(host, mon
     monkeypatch.setattr(scrubber, "verify_file", verify_and_delete)
     host.store.put(b"released")
     files = ServedFiles(host, host.store, None, host.repair, None)
-    assert await files.find_blob_path(describe_blob(b"released").hash) is None
+    assert await files.find_blob_file(describe_blob(b"released").hash) is None
 
 
 async def test_prefetched_upload_is_kept_while_the_leader_lists_it(host):

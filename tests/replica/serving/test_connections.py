@@ -27,6 +27,7 @@ from mirelay.replica.serving import (
     pacing,
     traffic,
 )
+from mirelay.replica.serving.file_ranges import describe_file
 from mirelay.replica.serving.listeners import serve_public_port
 from mirelay.simulation.cluster.processes import reserve_ports
 from tests.ledger.driver import create_genesis
@@ -64,7 +65,7 @@ class Server:
         return web.Response()
 
     async def _send_file(self, request):
-        download = downloads.create_file_download(request, self._path)
+        download = downloads.create_file_download(request, describe_file(self._path))
         await download.send(request, self.pacer)
         self.download_ended.set()
         return download

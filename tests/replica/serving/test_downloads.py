@@ -7,8 +7,11 @@ import psutil
 import pytest
 
 from mirelay.protocol.errors import RequestError
-from mirelay.replica.serving import downloads
-from mirelay.replica.serving.downloads import BLOCK_BYTES
+from mirelay.replica.serving.file_ranges import BLOCK_BYTES, describe_file, read_blocks, slice_range
+
+
+async def read_range(source):
+    return b"".join([block async for block in read_blocks(source)])
 
 
 async def test_range_is_complete_when_only_parts_of_it_are_cached(tmp_path, monkeypatch):
@@ -24,22 +27,45 @@ async def test_range_is_complete_when_only_parts_of_it_are_cached(tmp_path, monk
         return byte_count
 
     monkeypatch.setattr(os, "preadv", read_cached_prefix)
-    blocks = [block async for block in downloads._read_blocks(path, 5, len(content) - 7)]
-    assert b"".join(blocks) == content[5:-7]
+    assert await read_range(slice_range(describe_file(path), 5, len(content) - 7)) == content[5:-7]
 
 
 async def test_file_is_read_by_a_python_that_was_built_without_preadv2(tmp_path, monkeypatch):
     """conda-forge's Linux builds lack the flag."""
     (path := tmp_path / "blob").write_bytes(b"content")
     monkeypatch.delattr(os, "RWF_NOWAIT", raising=False)
-    assert [block async for block in downloads._read_blocks(path, 1, 7)] == [b"ontent"]
+    assert await read_range(slice_range(describe_file(path), 1, 7)) == b"ontent"
 
 
 async def test_slow_reader_does_not_keep_a_deleted_file_on_the_disk(tmp_path):
-    (path := tmp_path / "snapshot").write_bytes(bytes(2 * downloads.BLOCK_BYTES))
-    blocks = downloads._read_blocks(path, 0, 2 * downloads.BLOCK_BYTES)
+    (path := tmp_path / "snapshot").write_bytes(bytes(2 * BLOCK_BYTES))
+    blocks = read_blocks(describe_file(path))
     await anext(blocks)
     assert str(path) not in [item.path for item in psutil.Process().open_files()]
     path.unlink()
     with pytest.raises(RequestError, match="storage_unavailable"):
+        await anext(blocks)
+
+
+async def test_nested_slices_have_the_bytes_of_the_file(tmp_path):
+    generator = random.Random(1)
+    content = generator.randbytes(4 * BLOCK_BYTES + 9)
+    (path := tmp_path / "blob").write_bytes(content)
+    offsets = [0, 1, BLOCK_BYTES - 1, BLOCK_BYTES, 2 * BLOCK_BYTES + 1, len(content)]
+    for _ in range(100):
+        source, expected = describe_file(path), content
+        for _ in range(2):
+            start, stop = sorted(min(generator.choice(offsets), len(expected)) for _ in range(2))
+            source, expected = slice_range(source, start, stop), expected[start:stop]
+        assert await read_range(source) == expected
+
+
+@pytest.mark.parametrize("suffix", [b"", b"\1" + bytes(BLOCK_BYTES)], ids=["truncated", "flipped"])
+async def test_block_that_is_damaged_during_the_download_is_not_sent(tmp_path, suffix):
+    """F2175."""
+    (path := tmp_path / "blob").write_bytes(bytes(2 * BLOCK_BYTES))
+    blocks = read_blocks(describe_file(path))
+    assert await anext(blocks) == bytes(BLOCK_BYTES)
+    path.write_bytes(bytes(BLOCK_BYTES + 5) + suffix)
+    with pytest.raises(RequestError, match=f"damaged at offset {BLOCK_BYTES}"):
         await anext(blocks)

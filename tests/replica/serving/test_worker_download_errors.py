@@ -13,7 +13,7 @@ from mirelay.replica.workers import process
 
 
 async def test_file_that_is_deleted_before_the_worker_opens_it(tmp_path, monkeypatch):
-    file_range = FileRange(os.fsencode(tmp_path / "evicted"), 0, 1)
+    file_range = FileRange(os.fsencode(tmp_path / "evicted"), 0, 1, bytes(8))
     reply = RelayedResponse(206, {}, None, [file_range], False, "", 0.0)
     channel = SimpleNamespace(
         exchange_ids=iter([7]), fetch_reply=AsyncMock(return_value=reply), send_message=Mock()

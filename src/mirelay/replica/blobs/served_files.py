@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 import logging
+import os
 import time
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from functools import partial
 from pathlib import Path
 from weakref import WeakValueDictionary
 
@@ -20,6 +22,7 @@ from mirelay.replica.blobs.repair import BlobRepair
 from mirelay.replica.blobs.whole_model import list_model_parts
 from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.replica.serving.channel import FileRange
+from mirelay.replica.serving.file_ranges import describe_file
 from mirelay.replica.serving.quotas import Quotas
 from mirelay.storage.blobs import BlobStore, BlobUnavailableError
 from mirelay.storage.snapshots import get_snapshot_path
@@ -36,26 +39,36 @@ class _VerifiedFiles:
     """Files that were hashed recently and are unmodified, so that each range is served at once."""
 
     def __init__(self) -> None:
-        self._records: OrderedDict[Path, tuple[int, float]] = OrderedDict()
+        self._records: OrderedDict[Path, tuple[FileRange, int, float]] = OrderedDict()
 
-    def __contains__(self, path: Path) -> bool:
+    def find_file(self, path: Path) -> FileRange | None:
         with contextlib.suppress(KeyError, OSError):
-            change_time_ns, expiry_s = self._records[path]
-            return time.monotonic() < expiry_s and path.stat().st_ctime_ns == change_time_ns
-        return False
+            file, change_time_ns, expiry_s = self._records[path]
+            if time.monotonic() < expiry_s and path.stat().st_ctime_ns == change_time_ns:
+                return file
+        return None
 
-    def add_path(self, path: Path) -> bool:
-        """Return False if `path` was deleted after its verification, as by garbage collection."""
+    async def verify_file(
+        self, path: Path, find_intact_path: Callable[[], Awaitable[Path | None]]
+    ) -> FileRange | None:
+        """`path` is the expected result of `find_intact_path`, which hashes the file."""
         self._records.pop(path, None)
-        try:
-            status = path.stat()
-        except OSError:
-            return False
-        lifetime_s = max(_VERIFICATION_LIFETIME_S, status.st_size // _MAX_VERIFIED_BYTES_PER_S)
-        self._records[path] = (status.st_ctime_ns, time.monotonic() + lifetime_s)
+        file, change_time_ns = None, 0
+        with contextlib.suppress(OSError):  # `find_intact_path` handles the cause.
+            change_time_ns = (await asyncio.to_thread(path.stat)).st_ctime_ns
+            file = await asyncio.to_thread(describe_file, path)
+        if (intact_path := await find_intact_path()) is None:
+            return None
+        if intact_path != path:
+            return await self.verify_file(intact_path, find_intact_path)
+        # Garbage collection may have deleted it since.
+        if file is None or not await asyncio.to_thread(os.path.exists, path):
+            return None
+        lifetime_s = max(_VERIFICATION_LIFETIME_S, file.stop // _MAX_VERIFIED_BYTES_PER_S)
+        self._records[path] = (file, change_time_ns, time.monotonic() + lifetime_s)
         if len(self._records) > _MAX_VERIFIED_FILE_COUNT:
             self._records.popitem(last=False)
-        return True
+        return file
 
 
 class ServedFiles:
@@ -82,60 +95,51 @@ class ServedFiles:
         # By hash, so that the retries of a request do not download the same files concurrently.
         self._download_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
-    async def find_blob_path(self, blob_hash: str) -> Path | None:
+    async def find_blob_file(self, blob_hash: str) -> FileRange | None:
         path = self._blobs.get_path(blob_hash)
-        if path in self._verified_files:
-            return path
+
+        async def find_intact_path() -> Path | None:
+            try:
+                return path if await self._scrubber.verify_blob(blob_hash) else None
+            except OSError as error:
+                raise create_storage_error(error) from error
+
+        if file := self._verified_files.find_file(path):
+            return file
         # Concurrent requests would otherwise occupy every thread with hashing the same file.
         async with self._verification_locks.setdefault(blob_hash, asyncio.Lock()):
-            if path not in self._verified_files:
-                try:
-                    is_intact = await self._scrubber.verify_blob(blob_hash)
-                except OSError as error:
-                    raise create_storage_error(error) from error
-                if not (is_intact and self._verified_files.add_path(path)):
-                    return None
-        return path
+            file = self._verified_files.find_file(path)
+            return file or await self._verified_files.verify_file(path, find_intact_path)
 
     async def list_model_parts(
-        self, snapshot_path: Path, blobs: Sequence[FrozenBlob]
+        self, snapshot: FileRange, blobs: Sequence[FrozenBlob]
     ) -> list[bytes | FileRange]:
-        paths = {}
-        for blob in blobs:
-            if (path := await self.find_blob_path(blob.blob.hash)) is None:
-                raise RequestError(
-                    ErrorCode.STORAGE_UNAVAILABLE,
-                    f"This replica has no intact copy of {blob.blob.hash}.",
-                )
-            paths[blob] = path
-        try:
-            return await asyncio.to_thread(list_model_parts, snapshot_path, paths)
-        except OSError as error:
-            raise create_storage_error(error) from error
+        files = {blob: await self._get_blob_file(blob.blob.hash) for blob in blobs}
+        return await list_model_parts(snapshot, files)
 
     async def fetch_archived_blob(
         self, state: LedgerState, blob_hash: str, quota_key: str | None
-    ) -> Path:
+    ) -> FileRange:
         """Store a temporary copy, for a client that does not read the archive itself."""
         async with self._acquire_archive(blob_hash, quota_key):
-            if path := await self.find_blob_path(blob_hash):
-                return path
+            if file := await self.find_blob_file(blob_hash):
+                return file
             try:
                 blob = await self._rebuilder.fetch_archived_blob(state, blob_hash)
             except OSError as error:
                 raise create_storage_error(error) from error
         self._runtime.record_stored_blob(blob)
-        return self._blobs.get_path(blob_hash)
+        return await self._get_blob_file(blob_hash)
 
-    async def get_version_path(
+    async def get_version_file(
         self, state: LedgerState, version: int, quota_key: str | None = None
-    ) -> Path:
+    ) -> FileRange:
         """A rebuild counts against the quotas of `quota_key`, unless newcomers need the version."""
         record = state.versions[version]
         if version == _get_recent_version(state):
             quota_key = None
         try:
-            path = (
+            file = (
                 self._find_verified_snapshot(record)
                 or await self._verify_stored_snapshot(record, quota_key)
                 or await self._rebuild_version(state, version, quota_key)
@@ -146,21 +150,28 @@ class ServedFiles:
                     await self._scrubber.verify_blob(error.blob_hash)
             raise create_storage_error(error, f"rebuild version {version}") from error
         self._rebuilder.pin_version(record)
-        return path
+        return file
 
     def retain_version(self, version: Version) -> contextlib.AbstractContextManager[None]:
         return self._rebuilder.retain_version(version)
 
-    async def get_stored_weights_path(self, weights_hash: str) -> Path:
+    async def get_stored_weights_file(self, weights_hash: str) -> FileRange:
         """For a peer. It needs no ledger, since this replica may be recovering too."""
         checkpoint_path = get_snapshot_path(self._rebuilder.checkpoints.directory, weights_hash)
         try:
-            path = await self._verify_weights(weights_hash, checkpoint_path)
+            file = await self._verify_weights(weights_hash, checkpoint_path)
         except OSError as error:
             raise create_storage_error(error) from error
-        if path is None:
+        if file is None:
             raise RequestError(ErrorCode.NOT_FOUND, f"No stored weights have hash {weights_hash}.")
-        return path
+        return file
+
+    async def _get_blob_file(self, blob_hash: str) -> FileRange:
+        if (file := await self.find_blob_file(blob_hash)) is None:
+            raise RequestError(
+                ErrorCode.STORAGE_UNAVAILABLE, f"This replica has no intact copy of {blob_hash}."
+            )
+        return file
 
     @contextlib.asynccontextmanager
     async def _acquire_archive(self, file_hash: str, quota_key: str | None) -> AsyncIterator[None]:
@@ -200,30 +211,34 @@ class ServedFiles:
             version = _get_recent_version(state)
             if self._rebuilder.find_path(state.versions[version]) is None:
                 try:
-                    await self.get_version_path(state, version)
+                    await self.get_version_file(state, version)
                 except RequestError as error:
                     _logger.warning("No snapshot of version %d: %s", version, error)
 
-    def _find_verified_snapshot(self, version: Version) -> Path | None:
+    def _find_verified_snapshot(self, version: Version) -> FileRange | None:
         path = self._rebuilder.find_path(version)
-        return path if path is not None and path in self._verified_files else None
+        return None if path is None else self._verified_files.find_file(path)
 
-    async def _verify_stored_snapshot(self, record: Version, quota_key: str | None) -> Path | None:
+    async def _verify_stored_snapshot(
+        self, record: Version, quota_key: str | None
+    ) -> FileRange | None:
         if (path := self._rebuilder.find_path(record)) is None:
             return None
         async with self._acquire_rebuilder(self._limited_verification_lock, quota_key):
             return await self._verify_weights(record.weights_hash, path)
 
-    async def _verify_weights(self, weights_hash: str, expected_path: Path) -> Path | None:
+    async def _verify_weights(self, weights_hash: str, expected_path: Path) -> FileRange | None:
         async with self._verification_locks.setdefault(weights_hash, asyncio.Lock()):
-            if expected_path in self._verified_files:
-                return expected_path
-            path = await self._rebuilder.find_verified_path(weights_hash)
-            return path if path and self._verified_files.add_path(path) else None
+            file = self._verified_files.find_file(expected_path)
+            return file or await self._hash_weights(weights_hash, expected_path)
+
+    async def _hash_weights(self, weights_hash: str, expected_path: Path) -> FileRange | None:
+        find_intact_path = partial(self._rebuilder.find_verified_path, weights_hash)
+        return await self._verified_files.verify_file(expected_path, find_intact_path)
 
     async def _rebuild_version(
         self, state: LedgerState, version: int, quota_key: str | None
-    ) -> Path:
+    ) -> FileRange:
         weights_hash = state.versions[version].weights_hash
         try:
             async with (
@@ -240,14 +255,20 @@ class ServedFiles:
         state: LedgerState,
         version: int,
         write_version: Callable[[LedgerState, int], Awaitable[Path]],
-    ) -> Path:
-        if path := self._find_verified_snapshot(state.versions[version]):
-            return path
+    ) -> FileRange:
+        record = state.versions[version]
+        if file := self._find_verified_snapshot(record):
+            return file
         # This counts as a use, so that old versions do not evict the snapshot for newcomers.
         self._rebuilder.find_path(state.versions[_get_recent_version(state)])
         path = await write_version(state, version)
-        self._verified_files.add_path(path)
-        return path
+        with self._rebuilder.retain_version(record):
+            file = await self._hash_weights(record.weights_hash, path)
+        if file is None:
+            raise RequestError(
+                ErrorCode.STORAGE_UNAVAILABLE, f"The rebuilt file of version {version} is damaged."
+            )
+        return file
 
 
 def _get_recent_version(state: LedgerState) -> int:

@@ -1,35 +1,43 @@
 """Joins a snapshot and the frozen blobs to one safetensors file, without writing it."""
 
-import os
+import asyncio
 from collections.abc import Mapping
-from pathlib import Path
 
 from mirelay.protocol.network import FrozenBlob
 from mirelay.replica.serving.channel import FileRange
+from mirelay.replica.serving.file_ranges import read_blocks, slice_range
 from mirelay.weights.snapshot import decode_header_manifest, encode_header, list_entries
 
 _HEADER_LENGTH_BYTES = 8
 
 
-def list_model_parts(
-    snapshot_path: Path, blob_paths: Mapping[FrozenBlob, Path]
+async def list_model_parts(
+    snapshot: FileRange, blob_files: Mapping[FrozenBlob, FileRange]
 ) -> list[bytes | FileRange]:
-    """The caller has verified all files."""
-    with snapshot_path.open("rb") as file:
-        header = file.read(int.from_bytes(file.read(_HEADER_LENGTH_BYTES), "little"))
-        manifest, data_offset = decode_header_manifest(header), file.tell()
+    header_length = int.from_bytes(await _read_prefix(snapshot, _HEADER_LENGTH_BYTES), "little")
+    prefix = await _read_prefix(snapshot, _HEADER_LENGTH_BYTES + header_length)
+    return await asyncio.to_thread(_locate_tensors, prefix, snapshot, blob_files)
+
+
+async def _read_prefix(file: FileRange, size_bytes: int) -> bytes:
+    return b"".join([block async for block in read_blocks(slice_range(file, 0, size_bytes))])
+
+
+def _locate_tensors(
+    prefix: bytes, snapshot: FileRange, blob_files: Mapping[FrozenBlob, FileRange]
+) -> list[bytes | FileRange]:
+    manifest = decode_header_manifest(prefix[_HEADER_LENGTH_BYTES:])
     locations = {
-        entry.name: (snapshot_path, data_offset + entry.offset)
-        for entry in list_entries(manifest, {})
+        entry.name: (snapshot, len(prefix) + entry.offset) for entry in list_entries(manifest, {})
     }
     dtypes = {}
-    for blob, path in blob_paths.items():
+    for blob, file in blob_files.items():
         for index, offset, dtype in blob.tensors:
             name = manifest.tensors[index].name
-            locations[name], dtypes[name] = (path, offset), dtype
+            locations[name], dtypes[name] = (file, offset), dtype
     entries = list_entries(manifest, dtypes)
     parts: list[bytes | FileRange] = [encode_header(manifest, entries)]
     for entry in entries:
-        path, offset = locations[entry.spec.name]
-        parts.append(FileRange(os.fsencode(path), offset, offset + entry.spec.byte_count))
+        file, offset = locations[entry.spec.name]
+        parts.append(slice_range(file, offset, offset + entry.spec.byte_count))
     return parts

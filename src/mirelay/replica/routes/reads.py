@@ -19,7 +19,7 @@ from mirelay.protocol.types import HASH_PATTERN
 from mirelay.replica.blobs.served_files import ServedFiles
 from mirelay.replica.routes.internal import get_caller_identity
 from mirelay.replica.runtime import ReplicaRuntime
-from mirelay.replica.serving.downloads import Download, create_file_download, create_joined_download
+from mirelay.replica.serving.downloads import Download, create_file_download
 from mirelay.replica.serving.http import CONNECTION, create_json_response, parse_integer
 
 BLOB_PATH = f"/v1/blobs/{{hash:{HASH_PATTERN}}}"
@@ -118,12 +118,12 @@ class ReadApi:
             raise RequestError(
                 ErrorCode.NOT_FOUND, f"Version {version} is above the head {state.head.version}."
             )
-        path = await self._files.get_version_path(state, version, _get_quota_key(request))
+        file = await self._files.get_version_file(state, version, _get_quota_key(request))
         if state.genesis.frozen_blobs and "hash" not in request.match_info:
-            parts = await self._files.list_model_parts(path, state.genesis.frozen_blobs)
-            download = create_joined_download(request, parts)
+            parts = await self._files.list_model_parts(file, state.genesis.frozen_blobs)
+            download = create_file_download(request, *parts)
         else:
-            download = create_file_download(request, path)
+            download = create_file_download(request, file)
         download.retention = self._files.retain_version(state.versions[version])
         file_name = f"mirelay-{state.network_id[:8]}-v{version}.safetensors"
         download.headers[hdrs.CONTENT_DISPOSITION] = f'attachment; filename="{file_name}"'
@@ -132,8 +132,8 @@ class ReadApi:
     async def get_immutable_weights(self, request: web.Request) -> Download:
         """A cache needs the hash in the URL, because a restored ledger reuses version numbers."""
         if _is_peer_request(request):
-            path = await self._files.get_stored_weights_path(request.match_info["hash"])
-            return create_file_download(request, path)
+            file = await self._files.get_stored_weights_file(request.match_info["hash"])
+            return create_file_download(request, file)
         version = parse_integer("version", request.match_info["version"])
         state, weights_hash = self._state, request.match_info["hash"]
         if version > state.head.version or state.versions[version].weights_hash != weights_hash:
@@ -152,12 +152,12 @@ class ReadApi:
     async def get_any_blob(self, request: web.Request) -> Download:
         """For operator processes. It also answers during recovery, since peers may need it."""
         blob_hash = request.match_info["hash"]
-        path = await self._files.find_blob_path(blob_hash)
+        file = await self._files.find_blob_file(blob_hash)
         # A replica that catches up needs only the release index.
-        if path is None and self._is_archived(blob_hash) and not _is_peer_request(request):
+        if file is None and self._is_archived(blob_hash) and not _is_peer_request(request):
             quota_key = _get_quota_key(request)
-            path = await self._files.fetch_archived_blob(self._state, blob_hash, quota_key)
-        if path is None:
+            file = await self._files.fetch_archived_blob(self._state, blob_hash, quota_key)
+        if file is None:
             # A follower of release 0.2.0 would believe the releases of another history.
             has_conflict = self._runtime.history_conflict is not None
             raise RequestError(
@@ -167,7 +167,7 @@ class ReadApi:
                 if has_conflict
                 else self._core.inventory.get_release_index(blob_hash),
             )
-        return create_file_download(request, path)
+        return create_file_download(request, file)
 
     def _is_archived(self, blob_hash: str) -> bool:
         is_public = self._core.is_serving and blob_hash in self._state.public_blob_hashes

@@ -51,6 +51,7 @@ class FileRange(_Message):
     path: bytes
     start: int
     stop: int
+    checksums: bytes  # Of the blocks that the range overlaps.
 
 
 class RelayedResponse(_Message):

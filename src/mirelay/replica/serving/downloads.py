@@ -2,10 +2,7 @@
 
 import asyncio
 import contextlib
-import os
-from collections.abc import AsyncGenerator, Iterator
-from io import FileIO
-from pathlib import Path
+from collections.abc import AsyncGenerator, Iterable, Iterator
 
 from aiohttp import hdrs, web
 
@@ -13,10 +10,10 @@ from mirelay.protocol.api import PACED_RATE_HEADER
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.replica.serving.channel import FileRange
 from mirelay.replica.serving.connections import Connection
+from mirelay.replica.serving.file_ranges import BLOCK_BYTES, read_blocks, slice_range
 from mirelay.replica.serving.http import CONNECTION
 from mirelay.replica.serving.pacing import BulkPacer
 
-BLOCK_BYTES = 128 * 1024
 BLOCK_TIMEOUT_S = 30.0
 _WRITE_BUFFER_BYTES = 64 * 1024
 
@@ -60,16 +57,8 @@ def create_json_download(body: bytes) -> Download:
     return download
 
 
-def create_file_download(request: web.Request, path: Path) -> Download:
+def create_file_download(request: web.Request, *parts: bytes | FileRange) -> Download:
     """Unlike `web.FileResponse`, this has a timeout and refuses a bad range with an error code."""
-    try:
-        size_bytes = path.stat().st_size
-    except OSError as error:
-        raise _create_storage_error(error) from error
-    return create_joined_download(request, [FileRange(os.fsencode(path), 0, size_bytes)])
-
-
-def create_joined_download(request: web.Request, parts: list[bytes | FileRange]) -> Download:
     size_bytes = sum(map(_count_bytes, parts))
     try:
         start, stop, _ = request.http_range.indices(size_bytes)
@@ -108,7 +97,7 @@ def _count_bytes(part: bytes | FileRange) -> int:
 
 
 def _slice_parts(
-    parts: list[bytes | FileRange], start: int, stop: int
+    parts: Iterable[bytes | FileRange], start: int, stop: int
 ) -> Iterator[bytes | FileRange]:
     for part in parts:
         size_bytes = _count_bytes(part)
@@ -116,16 +105,13 @@ def _slice_parts(
             if isinstance(part, bytes):
                 yield part[first:last]
             else:
-                yield FileRange(part.path, part.start + first, part.start + last)
+                yield slice_range(part, first, last)
         start, stop = start - size_bytes, stop - size_bytes
 
 
 async def _iterate_blocks(parts: list[bytes | FileRange]) -> AsyncGenerator[bytes, None]:
     for part in parts:
-        if isinstance(part, bytes):
-            blocks = _split_body(part)
-        else:
-            blocks = _read_blocks(Path(os.fsdecode(part.path)), part.start, part.stop)
+        blocks = _split_body(part) if isinstance(part, bytes) else read_blocks(part)
         async with contextlib.aclosing(blocks):
             async for block in blocks:
                 yield block
@@ -134,36 +120,3 @@ async def _iterate_blocks(parts: list[bytes | FileRange]) -> AsyncGenerator[byte
 async def _split_body(body: bytes) -> AsyncGenerator[bytes, None]:
     for offset in range(0, len(body), BLOCK_BYTES):
         yield body[offset : offset + BLOCK_BYTES]
-
-
-async def _read_blocks(path: Path, start: int, stop: int) -> AsyncGenerator[bytes, None]:
-    """The file is closed between blocks, or a slow reader would keep a deleted one on the disk."""
-    try:
-        await asyncio.to_thread(path.stat)  # Later lookups are cached, and so do not block.
-        while start < stop:
-            with path.open("rb", buffering=0) as file:
-                block = await _read_block(file, start, min(BLOCK_BYTES, stop - start))
-            if not block:
-                raise RequestError(
-                    ErrorCode.STORAGE_UNAVAILABLE, f"The file is truncated at {start} bytes."
-                )
-            start += len(block)
-            yield block
-    except OSError as error:
-        raise _create_storage_error(error) from error
-
-
-async def _read_block(file: FileIO, offset: int, size_bytes: int) -> bytes:
-    """A thread would double the cost of a cached block, so only a read that may block uses one."""
-    if hasattr(os, "RWF_NOWAIT"):  # Absent on macOS, and in Pythons built for an old glibc.
-        buffer = bytearray(size_bytes)
-        # The block is not cached, or the file system does not support the flag.
-        with contextlib.suppress(OSError):
-            if byte_count := os.preadv(file.fileno(), [buffer], offset, os.RWF_NOWAIT):
-                return bytes(memoryview(buffer)[:byte_count])
-    file.seek(offset)
-    return await asyncio.to_thread(file.read, size_bytes)
-
-
-def _create_storage_error(error: OSError) -> RequestError:
-    return RequestError(ErrorCode.STORAGE_UNAVAILABLE, f"Cannot read the file: {error.strerror}.")
