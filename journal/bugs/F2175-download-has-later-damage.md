@@ -1,4 +1,4 @@
-# F2175: a replica served damage that followed its verification (open)
+# F2175: a replica served damage that followed its verification
 
 **Found by** the promise check with `--photos --power-loss` and seed 3002, at 8ca13a6b. Release 0.4.0 has the same code.
 
@@ -7,8 +7,13 @@
 
 **Cause.** A replica hashes a file before it sends it, and trusts that for at least a minute unless the file's change time moves.
 
-**Why it is open.** No fix was built. Worker processes send ranges of files, and a blob has only one hash, so a range cannot be verified without
-reading the whole blob for each request. Hashes for each block would be a new format. Every Mirelay client verifies what it downloads, so only a
-browser or `curl` keeps the damage.
+**Fix.** It first stayed open, because hashes for each block seemed to need a new format. They need not be stored. Before a replica verifies a file, it computes
+8 bytes of BLAKE3 for each 128 KiB, and keeps them in memory with the result. The process that sends a range reads whole blocks, and ends the response at
+the first that differs. The header of a joined model is read in the same way. The checksums and the change time are taken *before* the verification: the other order
+would certify damage that arrives between the two.
 
-**Test.** `end_to_end/test_frozen_blobs.py::test_replica_serves_no_damage_from_after_its_verification`, expected to fail.
+**Cost.** A verification reads its file twice, and a rebuilt snapshot is verified once more. Each block is hashed whenever it is sent. A worker cannot report damage
+to the main process, so the repair starts at the next verification or scrub, as before. Until then, that block is refused.
+
+**Tests.** `end_to_end/test_frozen_blobs.py::test_replica_serves_no_damage_from_after_its_verification`, and `replica/serving/test_downloads.py`. As an expected failure,
+the first demanded the intact body, which a replica without an intact copy cannot send. It now also allows a 503 or a closed connection, and still fails on the old code.
