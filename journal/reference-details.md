@@ -502,7 +502,7 @@ reboot there is no counter, and the replica checks the file's structure while it
 | `progress` | Flow control and retransmission for one follower |
 | `messages` | Entries, messages and wire format |
 | `log`, `buffered_log` | Storage interface, and the entries that are not yet durable |
-| `log_store`, `log_format`, `log_files` | SQLite store, checksums, salvage and backup |
+| `log_store`, `log_format`, `log_files`, `log_pages` | SQLite store, checksums, salvage and backup |
 | `transport`, `peers` | WebSockets between replicas, and their current addresses |
 | `write_counter` | The counter, and the host's obligations in its docstring |
 

@@ -1,6 +1,8 @@
 """Faults of a log's files that leave every stored checksum valid."""
 
 import asyncio
+import errno
+import os
 import shutil
 import sqlite3
 from contextlib import closing
@@ -94,8 +96,14 @@ def test_only_a_repeated_read_error_starts_a_salvage(
                 raise error
             yield entry
 
+    def read_page_from_failing_disk(*arguments, pread=os.pread):
+        if ENTRIES[40].payload in (page := pread(*arguments)) and failures:
+            raise OSError(errno.EIO, "Input/output error")
+        return page
+
     store.close()
     monkeypatch.setattr(log_format, "read_entries", read_from_failing_disk)
+    monkeypatch.setattr(os, "pread", read_page_from_failing_disk)
     with closing(SqliteLogStore(store.path)) as reopened:
         assert read_all_entries(reopened) == ENTRIES[:expected_index]
         assert reopened.was_damaged == (expected_index < len(ENTRIES))

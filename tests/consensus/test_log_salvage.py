@@ -1,9 +1,13 @@
 """A salvage keeps every entry that precedes the damaged pages of a log (F2180, F2181)."""
 
+import random
+import sqlite3
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 
+from mirelay.consensus import log_files
 from mirelay.consensus.log import HardState, LogLoss, LogWrite
 from mirelay.consensus.log_loss import read_log_loss
 from mirelay.consensus.log_store import SqliteLogStore
@@ -32,7 +36,6 @@ def test_salvage_keeps_all_entries_before_the_lost_pages(tmp_path, lost_page_cou
     assert read_log_loss(path) == LogLoss(20, ENTRIES[19].term, len(ENTRIES))
 
 
-@expect_failure("F2180: the intact leaves are reached only through the lost interior pages")
 def test_salvage_keeps_the_entries_before_a_lost_interior_page(tmp_path):
     path = tmp_path / "log.sqlite"
     entries = tuple(Entry(index, 1, bytes(3000)) for index in range(1, 601))
@@ -43,3 +46,133 @@ def test_salvage_keeps_the_entries_before_a_lost_interior_page(tmp_path):
     path.write_bytes(content[: interior_offsets[-2]])
     with closing(SqliteLogStore(path)) as store:
         assert store.get_last_index() > len(entries) // 2
+
+
+def write_random_log(directory, generator, *, has_wal, replacement_probability):
+    """Return the path of a copy of a log, as a kill leaves it, and the log's entries."""
+    entries, term, path = [], 1, directory / "log.sqlite"
+    with closing(SqliteLogStore(directory / "source.sqlite")) as store:
+        store._writer.execute("PRAGMA secure_delete = OFF")  # The default outside of Debian.
+        store._writer.execute("PRAGMA synchronous = OFF")
+        for write_index in range(12):
+            if write_index == 9:
+                store.checkpoint()
+            max_count = 40
+            if generator.random() < replacement_probability:
+                del entries[generator.randint(len(entries) // 2, len(entries)) :]
+                term, max_count = term + 1, 3
+            sizes = generator.choices([20, 900, 4040, 13_000], k=generator.randint(1, max_count))
+            batch = tuple(
+                Entry(index, term, generator.randbytes(size + generator.randrange(40)))
+                for index, size in enumerate(sizes, len(entries) + 1)
+            )
+            store.write(LogWrite(HardState(term), batch))
+            entries += batch
+        if not has_wal:
+            store.checkpoint()
+        for suffix in ("", "-wal"):
+            Path(f"{path}{suffix}").write_bytes(Path(f"{store.path}{suffix}").read_bytes())
+    return path, entries
+
+
+def clear_page(path, page_number):
+    with path.open("r+b") as file:
+        file.seek((page_number - 1) * PAGE_BYTES)
+        file.write(bytes(PAGE_BYTES))
+
+
+def read_salvaged_entries(path):
+    with closing(SqliteLogStore(path)) as store:
+        assert store.was_damaged
+        return read_all_entries(store)
+
+
+@pytest.mark.parametrize("page_number", [1, 2], ids=["header", "root"])
+@pytest.mark.parametrize("seed", range(5))
+def test_salvage_keeps_the_whole_log_after_a_lost_header_or_root(tmp_path, seed, page_number):
+    probability = 0.3 if page_number == 2 else 0
+    path, entries = write_random_log(
+        tmp_path, random.Random(seed), has_wal=False, replacement_probability=probability
+    )
+    clear_page(path, page_number)
+    damaged_content = path.read_bytes()
+    assert read_salvaged_entries(path) == entries
+    assert Path(f"{path}.damaged-1").read_bytes() == damaged_content
+
+
+@pytest.mark.parametrize("is_torn", [False, True])
+def test_leaf_pages_include_only_the_commits_of_the_write_ahead_log(tmp_path, is_torn):
+    path, entry = tmp_path / "log.sqlite", Entry(30, 10, bytes(20_000))
+    with closing(SqliteLogStore(tmp_path / "source.sqlite")) as store:
+        store.write(LogWrite(HARD_STATE, tuple(ENTRIES)))
+        store.checkpoint()
+        store.write(LogWrite(HardState(10), (entry,)))
+        path.write_bytes(store.path.read_bytes())
+        wal_content = Path(f"{store.path}-wal").read_bytes()
+    Path(f"{path}-wal").write_bytes(wal_content[:-8] + b"\xff" * 8 if is_torn else wal_content)
+    assert list(log_files._read_leaf_prefix(path)) == (
+        ENTRIES if is_torn else [*ENTRIES[:29], entry]
+    )
+
+
+@pytest.mark.parametrize("lost_page", [None, "header", "freelist"])
+def test_salvage_keeps_no_replaced_entry_of_a_free_page(tmp_path, lost_page):
+    path = tmp_path / "log.sqlite"
+    entries = tuple(Entry(index, 1, b"%04d" % index * 750) for index in range(1, 41))
+    with closing(SqliteLogStore(path)) as store:
+        store.write(LogWrite(HardState(1), entries))
+        store.checkpoint()
+        old_content = path.read_bytes()
+        store.write(LogWrite(HardState(2), (Entry(21, 2, b"next" * 750),)))
+    content = bytearray(path.read_bytes())
+    trunk_number = int.from_bytes(content[32:36])
+    new_number = content.index(b"next") // PAGE_BYTES + 1
+    # A free page may have any content, so give one the replaced entry 21.
+    free_offset = old_content.index(entries[30].payload) // PAGE_BYTES * PAGE_BYTES
+    stale_offset = old_content.index(entries[20].payload) // PAGE_BYTES * PAGE_BYTES
+    content[free_offset : free_offset + PAGE_BYTES] = old_content[stale_offset:][:PAGE_BYTES]
+    path.write_bytes(content)
+    with closing(sqlite3.connect(path)) as connection:
+        assert connection.execute("PRAGMA integrity_check").fetchone() == ("ok",)
+    for page_number in {2, new_number, {"header": 1, "freelist": trunk_number}.get(lost_page, 2)}:
+        clear_page(path, page_number)
+    assert read_salvaged_entries(path) == ([] if lost_page else list(entries[:20]))
+
+
+def damage_file(path, generator):
+    """Truncate the file, or overwrite some of its pages or bits, above all the first ones."""
+    content = bytearray(path.read_bytes())
+    page_count = len(content) // PAGE_BYTES
+    for _ in range(generator.randint(1, 3)):
+        offset = generator.randrange(generator.choice([3, page_count])) * PAGE_BYTES
+        match generator.choice(["truncation", "zeros", "noise", "bit"]):
+            case "truncation":
+                del content[generator.randrange(len(content) // 2, len(content)) :]
+            case "zeros" if offset < len(content):
+                content[offset : offset + PAGE_BYTES] = bytes(PAGE_BYTES)
+            case "noise" if offset < len(content):
+                content[offset : offset + PAGE_BYTES] = generator.randbytes(PAGE_BYTES)
+            case "bit" if offset + 100 < len(content):
+                content[offset + generator.randrange(100)] ^= 1 << generator.randrange(8)
+    path.write_bytes(content)
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_leaf_pages_of_a_damaged_log_yield_a_prefix_of_it(tmp_path, seed):
+    generator = random.Random(seed)
+    path, entries = write_random_log(
+        tmp_path, generator, has_wal=seed % 2, replacement_probability=0.3
+    )
+    assert list(log_files._read_leaf_prefix(path)) == entries
+    damage_file(path, generator)
+    prefix = list(log_files._read_leaf_prefix(path))
+    assert prefix == entries[: len(prefix)]
+
+
+@expect_failure("F2180: without the freelist and the last entry, a leaf may be a free page")
+def test_salvage_keeps_entries_after_the_loss_of_the_header_and_the_last_page(tmp_path):
+    path = tmp_path / "log.sqlite"
+    with closing(SqliteLogStore(path)) as store:
+        store.write(LogWrite(HARD_STATE, tuple(ENTRIES)))
+    path.write_bytes(bytes(PAGE_BYTES) + path.read_bytes()[PAGE_BYTES:-PAGE_BYTES])
+    assert read_salvaged_entries(path)

@@ -1,10 +1,13 @@
 """Backups of running replicas, disaster recovery, and the only copy of a single replica."""
 
 import asyncio
+import errno
 import itertools
+import os
 import shutil
 import sqlite3
 from contextlib import closing
+from unittest.mock import Mock
 
 import pytest
 
@@ -125,6 +128,7 @@ async def test_single_replica_resumes_after_repeated_read_errors(
         raise LogReadError("disk I/O error")
 
     monkeypatch.setattr(log_format, "read_entries", fail_to_read)
+    monkeypatch.setattr(os, "pread", Mock(side_effect=OSError(errno.EIO, "Input/output error")))
     config = load_config(get_config_path(network, 0), ReplicaConfig)
     await require_refusal(config, f"start again once it has ended.*after index {readable_count} ")
     monkeypatch.undo()

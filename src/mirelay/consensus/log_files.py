@@ -15,10 +15,12 @@ from mirelay.consensus.errors import LogCorruptionError, LogReadError, LogWriteE
 from mirelay.consensus.log import HardState, LogLoss, take_prefix
 from mirelay.consensus.log_format import LogTail
 from mirelay.consensus.log_loss import record_log_loss
+from mirelay.consensus.log_pages import READ_ATTEMPT_COUNT, LogPages, open_log_pages
 from mirelay.consensus.messages import MAX_BATCH_ENTRIES, MAX_PAYLOAD_BYTES, Entry
 from mirelay.storage.files import fsync_directory, fsync_file
 
 _Result = TypeVar("_Result")
+_PrefixReader = Callable[[Path], Generator[Entry, None, None]]
 
 # Except for `_READ_ERROR_CODES`, these say nothing about the file, so they never start a salvage.
 _ENVIRONMENT_ERROR_CODES = (
@@ -34,7 +36,6 @@ _READ_ERROR_CODES = (
     sqlite3.SQLITE_IOERR_READ,
     sqlite3.SQLITE_IOERR_SHORT_READ,
 )
-_READ_ATTEMPT_COUNT = 2
 _FILE_SUFFIXES = ("", "-wal", "-shm", "-journal")
 
 
@@ -114,7 +115,7 @@ def get_file_ids(path: Path) -> dict[str, tuple[int, int]]:
 
 def retry_read(read: Callable[[], _Result]) -> _Result:
     """Return `read()`. A `LogReadError` in every attempt becomes a `LogCorruptionError`."""
-    for _ in range(_READ_ATTEMPT_COUNT - 1):
+    for _ in range(READ_ATTEMPT_COUNT - 1):
         with suppress(LogReadError):
             return read()
     try:
@@ -201,9 +202,9 @@ def _read_entries_singly(connection: sqlite3.Connection, start_index: int) -> It
         yield from log_format.read_entries(connection, index, index + 1)
 
 
-def _read_valid_prefix(path: Path) -> Generator[Entry, None, None]:
+def _read_tree_prefix(path: Path) -> Generator[Entry, None, None]:
     next_index = 1
-    for attempt_index in range(_READ_ATTEMPT_COUNT):
+    for attempt_index in range(READ_ATTEMPT_COUNT):
         # A cursor reads one row ahead, and drops the last valid row if the next page is damaged.
         read_entries = _read_entries_singly if attempt_index else log_format.read_entries
         with (
@@ -215,9 +216,35 @@ def _read_valid_prefix(path: Path) -> Generator[Entry, None, None]:
                 next_index += 1
 
 
+def _has_stored_tail(pages: LogPages) -> bool:
+    """Return whether the chained rows end in the entry that the state row names."""
+    tails = (tail for _, tail in log_format.select_chained_entries(pages.read_rows()))
+    last_tail = max(tails, key=lambda tail: tail.index, default=LogTail())
+    for _, checksum, data in itertools.takewhile(lambda row: row[0] <= 1, pages.read_rows()):
+        with suppress(LogCorruptionError):
+            return log_format.decode_state(checksum, data)[1] == last_tail
+    return False
+
+
+def _read_leaf_prefix(path: Path) -> Generator[Entry, None, None]:
+    """Replaced entries on free pages have valid checksums, so those pages must be excluded."""
+    with suppress(OSError), open_log_pages(path) as pages:
+        if pages.has_freelist or _has_stored_tail(pages):
+            yield from (entry for entry, _ in log_format.select_chained_entries(pages.read_rows()))
+
+
+def _select_valid_prefix(path: Path) -> tuple[_PrefixReader, int, int]:
+    """Return the reader of the longest valid prefix, and the index and term of its last entry."""
+    prefixes = [
+        (read, *max(((entry.index, entry.term) for entry in read(path)), default=(0, 0)))
+        for read in (_read_tree_prefix, _read_leaf_prefix)
+    ]
+    return max(prefixes, key=lambda prefix: prefix[1])
+
+
 def find_last_valid_position(path: Path) -> tuple[int, int]:
     """Return the index and term of the last entry that a salvage would keep."""
-    return max(((entry.index, entry.term) for entry in _read_valid_prefix(path)), default=(0, 0))
+    return _select_valid_prefix(path)[1:]
 
 
 def _read_damaged_state(path: Path) -> tuple[HardState, LogLoss]:
@@ -253,10 +280,10 @@ def complete_salvage(path: Path) -> None:
 
 def salvage_database(path: Path) -> Path:
     """Replace `path` by its valid prefix, and return the new path of the damaged file."""
-    last_index, last_term = find_last_valid_position(path)
+    read_prefix, last_index, last_term = _select_valid_prefix(path)
     stored_state, loss = _read_damaged_state(path)
     hard_state = create_salvaged_state(stored_state, last_index, last_term)
-    with closing(_read_valid_prefix(path)) as entries:
+    with closing(read_prefix(path)) as entries:
         temporary_path = build_database(path, hard_state, itertools.islice(entries, last_index))
     record_log_loss(path, loss)
     names = (_append_suffix(path, f".damaged-{number}") for number in itertools.count(1))

@@ -5,7 +5,7 @@ verified prefix is therefore a log that existed, never a mixture of pages of dif
 """
 
 import sqlite3
-from collections.abc import Generator, Iterable
+from collections.abc import Generator, Iterable, Iterator
 from contextlib import closing
 from pathlib import Path
 
@@ -22,6 +22,8 @@ _INITIAL_CHECKSUM = bytes(_CHECKSUM_BYTES)
 # Differs from `_INITIAL_CHECKSUM`, so that the row of entry 1 is not a valid state row.
 _STATE_DOMAIN = b"\xff" * _CHECKSUM_BYTES
 _ENTRY_DECODER = msgspec.msgpack.Decoder(Entry)
+
+Row = tuple[int, bytes, bytes]  # The columns `id`, `checksum` and `data`.
 
 
 class LogTail(msgspec.Struct, frozen=True):
@@ -74,7 +76,10 @@ def write_state(connection: sqlite3.Connection, hard_state: HardState, tail: Log
 
 def read_state(connection: sqlite3.Connection) -> tuple[HardState, LogTail]:
     rows = connection.execute("SELECT checksum, data FROM state WHERE id = 1").fetchall()
-    checksum, data = rows[0] if rows else (None, None)
+    return decode_state(*(rows[0] if rows else (None, None)))
+
+
+def decode_state(checksum: object, data: object) -> tuple[HardState, LogTail]:
     if not isinstance(data, bytes) or checksum != _compute_checksum(_STATE_DOMAIN, data):
         raise LogCorruptionError("the hard state is missing or has a wrong checksum")
     if data[0] != LOG_FORMAT_VERSION:
@@ -128,6 +133,15 @@ def read_entries(
             index += 1
     if stop_index is not None and index < stop_index:
         raise LogCorruptionError(f"entry {index} is missing")
+
+
+def select_chained_entries(rows: Iterable[Row]) -> Iterator[tuple[Entry, LogTail]]:
+    """Yield the entry and tail of each row that continues the prefix, and skip all other rows."""
+    tail = LogTail()
+    for row_id, checksum, data in rows:
+        if row_id == tail.index + 1 and checksum == _compute_checksum(tail.checksum, data):
+            tail = LogTail(row_id, checksum)
+            yield _ENTRY_DECODER.decode(data), tail
 
 
 def _compute_checksum(prefix: bytes, data: bytes) -> bytes:
