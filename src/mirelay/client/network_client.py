@@ -315,14 +315,22 @@ class NetworkClient(BaseClient):
         Unless it concerns only taking a turn, a majority must then know no revocation that
         this client lacked, because the receipt may be from the revoked server.
         """
-        while True:
-            generations = self.generations.copy()
-            receipt = await self._fetch_receipt(message, timeout_s)
-            if not self._needs_majority_contact or _is_turn_request(message):
-                return receipt
-            await self._renew_majority_contact(self._timeout_s if timeout_s is None else timeout_s)
-            if self.generations == generations:
-                return receipt
+        timeout_s = self._timeout_s if timeout_s is None else timeout_s
+        await self.require_majority_contact(timeout_s)  # If this fails, nothing was sent.
+        try:
+            while True:
+                generations = self.generations.copy()
+                receipt = await self._fetch_receipt(message, timeout_s)
+                if not self._needs_majority_contact or _is_turn_request(message):
+                    return receipt
+                await self._renew_majority_contact(timeout_s)
+                if self.generations == generations:
+                    return receipt
+        except NetworkUnavailableError as error:
+            raise NetworkUnavailableError(
+                f"{str(error).rstrip('.')}. The request may have been committed, so its outcome "
+                "is unknown"
+            ) from error
 
     async def _fetch_receipt(self, message: SignedMessage, timeout_s: float | None) -> Receipt:
         call = ApiCall(

@@ -117,6 +117,7 @@ class Operator:
         self.config = config
         self._checkpoint_file = CheckpointFile(directory, "mirelay network accept-restore")
         self.generation_file = GenerationFile(directory)
+        self.last_receipt: Receipt | None = None
 
     @classmethod
     def load(cls, directory: Path) -> Self:
@@ -405,7 +406,8 @@ class Operator:
         async with self.create_client() as client:
             # With the checkpoint of the previous command, a restored ledger would admit a replay.
             await client.get_network()
-            return await client.submit_request(self.key, request)
+            self.last_receipt = await client.submit_request(self.key, request)
+            return self.last_receipt
 
 
 def _validate_message(message: _Message) -> _Message:

@@ -1,7 +1,7 @@
 """Options and output that the `network` commands share."""
 
 import functools
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -10,6 +10,7 @@ from msgspec import Struct
 from msgspec.structs import asdict
 
 from mirelay.cli.common import exclusive_json_option, print_result, run_command
+from mirelay.client.errors import NetworkUnavailableError
 from mirelay.operator.administration import Change, Operator, find_differences
 from mirelay.protocol.records import Receipt
 from mirelay.protocol.types import MAX_INTEGER
@@ -40,13 +41,28 @@ def create_operator_command(name: str) -> Callable[[_Callback], click.Command]:
     def create_command(callback: _Callback) -> click.Command:
         @functools.wraps(callback)
         def run_callback(directory: Path, as_json: bool, **arguments: object) -> None:
-            output = callback(Operator.load(directory), **arguments)
-            result, lines = output if isinstance(output, tuple) else run_command(output)
+            operator = Operator.load(directory)
+            output = callback(operator, **arguments)
+            if not isinstance(output, tuple):
+                output = run_command(_report_partial_commit(operator, output))
+            result, lines = output
             print_result(result, as_json, "\n".join(lines))
 
         return exclusive_json_option(directory_option(click.command(name)(run_callback)))
 
     return create_command
+
+
+async def _report_partial_commit(operator: Operator, command: Awaitable[Output]) -> Output:
+    try:
+        return await command
+    except NetworkUnavailableError as error:
+        if operator.last_receipt is None:
+            raise
+        raise NetworkUnavailableError(
+            f"{str(error).rstrip('.')}. Before that, a request of this command was committed at "
+            f"ledger index {operator.last_receipt.ledger_index}."
+        ) from error
 
 
 def describe_settings(settings: Struct) -> Output:
