@@ -31,6 +31,9 @@ The first version had no such condition. It stopped an honest replica in 1 of 30
 The second still included a log whose loss was accepted, and stopped the recovery of `test_stale_log_page.py`, whose damaged log ends in a replaced entry.
 A disk that returns after a recovery with `--keep-keys` has the same state as those, so it still drops that write. After a real recovery, such a rare replica waits until its `data/` is moved aside.
 
+Only the recovered replicas know of such a recovery, so their cold start's `Rejoin` would have to record it. A trial encoding showed that a fourth field changes the bytes of every existing `Rejoin`, also with `omit_defaults`,
+and that the present decoder drops it. Followers compare digests of those bytes, so replicas of two releases would report two histories. That needs a new entry format, and was not built.
+
 **Cost.** One field in the status. The process keeps running, so monitoring must read `network status`.
 
 **Test.** `tests/end_to_end/test_history_conflicts.py`, which also follows the remedy. That the newer backup wins by itself is an expected failure there.

@@ -4,6 +4,7 @@ import asyncio
 import errno
 import resource
 import shutil
+import sqlite3
 import subprocess
 import sys
 from pathlib import Path
@@ -13,7 +14,7 @@ import pytest
 
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
-from mirelay.consensus import write_counter
+from mirelay.consensus import log_format, write_counter
 from mirelay.protocol.commands import FundPool, SetPaused
 from mirelay.protocol.errors import ErrorCode
 from mirelay.protocol.network import Role
@@ -76,6 +77,21 @@ async def test_single_replica_withholds_a_receipt_until_its_counter_has_space(
                 await network.client.submit_request(key, request, timeout_s=1)
             assert (await network.client.get_head()).version == 0
         await network.client.submit_request(key, request)
+
+
+async def test_failed_write_is_not_attributed_only_to_space(tmp_path, monkeypatch, caplog):
+    """F2201: SQLite reports EIO and an exceeded quota with the same code."""
+    error = sqlite3.OperationalError("disk I/O error")
+    error.sqlite_errorcode = sqlite3.SQLITE_IOERR_WRITE
+    async with run_network(tmp_path, has_validator=False) as network:
+        key, request = network.operator.key, SetPaused(True)
+        await network.client.get_head()
+        with monkeypatch.context() as patch:
+            patch.setattr(log_format, "write_state", Mock(side_effect=error))
+            with pytest.raises(NetworkUnavailableError):
+                await network.client.submit_request(key, request, timeout_s=1)
+        await network.client.submit_request(key, request)
+    assert "full, over a quota, or failing: cannot write log" in caplog.text
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="It needs LD_PRELOAD and /proc.")

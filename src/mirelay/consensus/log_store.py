@@ -37,7 +37,7 @@ from mirelay.consensus.log_format import LogTail
 from mirelay.consensus.messages import Entry
 from mirelay.storage.files import create_directory
 
-# SQLite reports an exceeded quota or file size limit with the second code.
+# SQLite reports an exceeded quota or file size limit with the second code, and also EIO.
 _SPACE_ERROR_CODES = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_WRITE)
 
 _logger = logging.getLogger(__name__)

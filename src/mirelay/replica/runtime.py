@@ -239,12 +239,16 @@ class ReplicaRuntime:
             if isinstance(error, OSError) and error.errno not in FULL_DISK_ERRNOS:
                 raise
             if not self._is_disk_full:
-                _logger.error("This replica stores no entry until its disk has space: %s", error)
+                _logger.error(
+                    "This replica stores no entry until its disk accepts writes. The disk is full, "
+                    "over a quota, or failing: %s",
+                    error,
+                )
             self._is_disk_full = True
             self._start_write(write, log_thread)
             return
         if self._is_disk_full:
-            _logger.warning("The disk has space again.")
+            _logger.warning("The disk accepts writes again.")
         self._write, self._is_disk_full = None, False
         self.core.node.complete_write()
 

@@ -12,7 +12,7 @@ from mirelay.simulation.faults.actions.injection import Injection, enter_context
 from mirelay.simulation.faults.nodes import Node
 
 _SYNC_DELAY_RANGE_S = (0.05, 1.0)
-_WRITE_ERROR_PATTERN = re.compile(rb"File too large|The disk has space again")
+_WRITE_ERROR_PATTERN = re.compile(rb"File too large|The disk accepts writes again")
 _WRITE_ERROR_TIMEOUT_S = 1.5  # A replica can log only after the fault, when it repeats its write.
 
 
