@@ -12,7 +12,8 @@
 the first that differs. The header of a joined model is read in the same way. The checksums and the change time are taken *before* the verification: the other order
 would certify damage that arrives between the two.
 
-**Cost.** A verification reads its file twice, and a rebuilt snapshot is verified once more. Each block is hashed whenever it is sent. A worker cannot report damage
+**Cost.** A verification reads its file twice, and a rebuilt snapshot is verified once more. Each block is hashed whenever it is sent: without TLS, one core reads a cached
+file of 512 MiB at 1,920 MB/s instead of 4,650, and computes its checksums at 3,100 (medians of three alternating runs). A worker cannot report damage
 to the main process, so the repair starts at the next verification or scrub, as before. Until then, that block is refused.
 
 **Tests.** `end_to_end/test_frozen_blobs.py::test_replica_serves_no_damage_from_after_its_verification`, and `replica/serving/test_downloads.py`. As an expected failure,
