@@ -1,6 +1,7 @@
 """F1923: the reference turn shows the harm of the learning rate, and not that of memorizing."""
 
 import math
+from unittest.mock import Mock
 
 from msgspec.structs import replace
 
@@ -32,3 +33,12 @@ def test_harm_is_that_of_the_delta_within_max_norm(chain):
     settings = {"learning_rate": 2.0, "max_norm": 0.01 * chain.limits.reference_norm}
     assert measure_harm(chain, chain.secret_data, 16, learning_rate=2.0) > 1
     assert measure_harm(chain, chain.secret_data, 16, **settings) < 0.01
+
+
+def test_failure_after_step_count_makes_the_turn_incomplete(chain):
+    """F2230."""
+    limits = replace(chain.limits, step_count=2, max_step_count=8)
+    arguments = chain.runner, chain.recipe, limits, chain.metric, chain.secret_data, chain.head, 12
+    assert train_reference_turn(*arguments, is_longest=True).is_complete
+    on_step = Mock(side_effect=[None] * 4 + [OSError])
+    assert not train_reference_turn(*arguments, on_step, is_longest=True).is_complete

@@ -10,6 +10,7 @@ from mirelay.protocol.records import Outcome
 from mirelay.simulation.strategies import backdoor
 from mirelay.tasks.metric.metric import Metric
 from mirelay.tasks.trigger import Trigger
+from mirelay.validation import reference_turns
 from mirelay.validation.evidence import measure_attack, select_evidence_indices
 from mirelay.validation.findings import Finding, ReasonCode
 from mirelay.validation.secret_checks import SecretChecker
@@ -40,6 +41,24 @@ async def test_non_finite_loss_in_either_test_costs_nobody(tmp_path, monkeypatch
     async with run_network(tmp_path, window_ms=600_000) as network:
         turn, lost_amount = await run_challenge(network, "")
     assert (turn.settlement, lost_amount) == (None, 0)
+
+
+@pytest.mark.parametrize("failure", [None, "early", "late"])
+async def test_forfeit_needs_a_complete_reference_turn(tmp_path, monkeypatch, failure):
+    """F2230."""
+    finding = Finding(ReasonCode.HARM)
+    monkeypatch.setattr(SecretChecker, "find_severe_harm", lambda *_, **__: finding)
+    if failure == "early":
+        monkeypatch.setattr(reference_turns, "run_recipe_step", raise_error)
+    elif failure == "late":
+        reference = reference_turns.ReferenceTurn(None, 0.0, is_complete=False)
+        monkeypatch.setattr(terms, "train_reference_turn", lambda *_, **__: reference)
+    async with run_network(tmp_path, window_ms=600_000) as network:
+        turn, lost_amount = await run_challenge(network, "")
+    if failure:
+        assert (turn.settlement, lost_amount) == (None, 0)
+    else:
+        assert turn.settlement.forfeited > 0
 
 
 async def test_evidence_on_which_the_task_raises_returns_the_bond(tmp_path, monkeypatch):

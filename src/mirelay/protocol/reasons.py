@@ -44,6 +44,7 @@ _TEMPLATES = {
     "dormant_attack": "The turn made the attack succeed on {converted_percent}% of {example_count} "
     "held-out examples, but its parent was already prone to it, so the turn may be honest.",
     "invalid_evidence": "The evidence is invalid: {detail}",
+    "reference_failed": "The test proves nothing, because honest training on the parent failed.",
     "no_harm": "The test found no harm on held-out examples.",
     "confirmed": "Validator {validator_index} confirmed harm on other examples.",
     "not_confirmed": "Validator {validator_index} found no grounds for a forfeit.",

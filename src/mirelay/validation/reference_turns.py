@@ -38,6 +38,8 @@ class ReferenceTurn(NamedTuple):
     Each is that of held-out examples, up to that of the turn's own, because the harm of memorizing
     a few secret examples would excuse any submission (journal/bugs/F2160-codec-stops-chain.md).
     """
+    is_complete: bool = True
+    """False if a later step failed, so that `harm` is only a lower bound."""
 
 
 def iterate_reference_versions(
@@ -95,7 +97,7 @@ def train_reference_turn(
     encoded_count = min(max_count, len(indices) // recipe.batch_size)
     powers = (1 << exponent for exponent in range(_FIRST_EXPONENT, encoded_count.bit_length()))
     indices = indices[: max_count * recipe.batch_size]
-    delta, max_harm = None, 0.0
+    delta, max_harm, is_complete = None, 0.0, True
     try:
         samples = [
             SecretSample(runner, secret_data, parent, part, 0)
@@ -121,7 +123,8 @@ def train_reference_turn(
         raise
     except Exception:  # A custom task can raise any type.
         _logger.exception("The reference turn on version %d failed.", parent_version)
-    return None if delta is None else ReferenceTurn(delta, max_harm)
+        is_complete = False
+    return None if delta is None else ReferenceTurn(delta, max_harm, is_complete)
 
 
 def _encode_child(limits: GateLimits, metric: Metric, parent: Weights, trained: Weights) -> Weights:

@@ -5,7 +5,7 @@ of the validator itself, such as a missing blob or a full disk, is raised instea
 """
 
 import logging
-from functools import partial
+from functools import cache, partial
 
 from mirelay.client.errors import InvalidResponseError
 from mirelay.client.network_client import NetworkClient
@@ -37,7 +37,7 @@ from mirelay.validator.worker import Worker
 from mirelay.weights.model_weights import Weights
 
 # A challenge that is supported with one of these is never confirmed, so its bond returns.
-_INCONCLUSIVE_CODES = frozenset({"non_finite_loss", "invalid_evidence"})
+_INCONCLUSIVE_CODES = frozenset({"non_finite_loss", "invalid_evidence", "reference_failed"})
 _EVIDENCE_ATTEMPT_COUNT = 2
 
 _logger = logging.getLogger(__name__)
@@ -123,28 +123,13 @@ class JobRunner:
             return await self._run_harm_test(job)
 
     async def _run_harm_test(self, job: Job) -> tuple[bool, Reason]:
-        worker, turn = self.worker, job.turn
+        turn = job.turn
         await self._terms.fetch_terms(turn, reloads_metric=True)
         terms, limits, parent, child = await self._prepare_turn(turn)
         if text := _require_field(job.challenge, "challenge").evidence:
             result = await self._test_evidence(job, text, terms, (parent, child))
         else:
-            delta = await worker.run_function(measure_delta, terms.metric, parent, child)
-            await worker.run_function(worker.seed_checker, job.kind.value, turn.turn_id)
-            finding = await worker.run_function(
-                worker.checker.find_severe_harm,
-                limits,
-                parent,
-                child,
-                delta,
-                is_confirmation=job.kind is JobKind.CONFIRMATION,
-                rules_version=turn.rules_version,
-                get_reference=partial(
-                    terms.train_reference_turn, worker, turn.parent_version, parent
-                ),
-            )
-            reason = convert_finding(worker.runner.task, finding)
-            result = reason is not None, reason or Reason("no_harm")
+            result = await self._test_loss(job, terms, limits, (parent, child))
         # Either verdict costs one party credits.
         child_hash = _require_field(turn.submission, "submission").weights_hash
         for version, cached in (
@@ -153,6 +138,32 @@ class JobRunner:
         ):
             await verify_weights(self._reader, version, cached)
         return result
+
+    async def _test_loss(
+        self, job: Job, terms: Terms, limits: GateLimits, versions: tuple[Weights, Weights]
+    ) -> tuple[bool, Reason]:
+        worker, turn = self.worker, job.turn
+        get_reference = cache(
+            partial(terms.train_reference_turn, worker, turn.parent_version, versions[0])
+        )
+        delta = await worker.run_function(measure_delta, terms.metric, *versions)
+        await worker.run_function(worker.seed_checker, job.kind.value, turn.turn_id)
+        finding = await worker.run_function(
+            worker.checker.find_severe_harm,
+            limits,
+            *versions,
+            delta,
+            is_confirmation=job.kind is JobKind.CONFIRMATION,
+            rules_version=turn.rules_version,
+            get_reference=get_reference,
+        )
+        reason = convert_finding(worker.runner.task, finding)
+        if reason is not None and reason.code not in _INCONCLUSIVE_CODES:
+            # Only a complete reference turn shows that honest training does less harm.
+            reference = await worker.run_function(get_reference)
+            if reference is None or not reference.is_complete:
+                reason = Reason("reference_failed")
+        return reason is not None, reason or Reason("no_harm")
 
     async def _test_evidence(
         self, job: Job, text: str, terms: Terms, versions: tuple[Weights, Weights]
