@@ -238,19 +238,55 @@ def test_key_restored_after_join_needs_the_old_records(state, tmp_path):
         require_moved_decisions(restored)
 
 
-@expect_failure("F1943: without epsilon, it looks like a second machine with other data")
+async def start_session(network, state):
+    with state.lock_device() as device:
+        session = Session(device, network.create_options().data_path, None, Limits())
+        await session.verify_contribution(None)
+
+
+async def restore_with_new_data(state, directory):
+    backup_path = directory.path.with_name("key.txt")
+    backup_path.write_text(encode_backup(state.load_key(), state.load_invite()))
+    arguments = ("key", "restore", backup_path, "--new-data", "--directory", directory.path)
+    assert (await asyncio.to_thread(run_mirelay, *arguments)).exit_code == 0
+
+
 async def test_state_directory_from_an_earlier_backup_refuses_its_outdated_record(tmp_path):
+    """F1943: the backups are from before and after the first turn."""
     async with run_network(tmp_path) as network:
-        state = await network.create_account()
+        state, backups = await network.create_account(), []
+        for name in ("joined", "used"):
+            backups.append(StateDirectory(shutil.copytree(state.path, tmp_path / name)))
+            await network.contribute(state)
+        await start_session(network, state)
+        shutil.copy(backups[1].used_examples_path, state.path)
+        for directory in (state, *backups):
+            with pytest.raises(StateError, match=r"turn 2 from a later state.*--new-data"):
+                await start_session(network, directory)
+
+
+@pytest.mark.parametrize("is_copy", [False, True])
+async def test_two_machines_with_other_data_share_an_account(tmp_path, is_copy):
+    async with run_network(tmp_path) as network:
+        state, second = await network.create_account(), StateDirectory(tmp_path / "second")
+        if is_copy:
+            shutil.copytree(state.path, second.path)
         await network.contribute(state)
-        outdated_record = state.used_examples_path.read_bytes()
+        await restore_with_new_data(state, second)
+        for seed, directory in enumerate((second, state, second), 2):
+            await start_session(network, directory)
+            await network.contribute(directory, network.create_options(seed=seed))
+
+
+@expect_failure("F1943: only the account's latest submission is compared")
+async def test_outdated_record_is_refused_after_a_turn_of_another_machine(tmp_path):
+    async with run_network(tmp_path) as network:
+        state, second = await network.create_account(), StateDirectory(tmp_path / "second")
+        backup = StateDirectory(shutil.copytree(state.path, tmp_path / "backup"))
         await network.contribute(state)
-        state.used_examples_path.write_bytes(outdated_record)
-        with state.lock_device() as device:
-            session = Session(device, network.create_options().data_path, None, Limits())
-            (result,) = await asyncio.gather(
-                session.verify_contribution(None), return_exceptions=True
-            )
+        await restore_with_new_data(state, second)
+        await network.contribute(second, network.create_options(seed=2))
+        (result,) = await asyncio.gather(start_session(network, backup), return_exceptions=True)
         assert isinstance(result, StateError)
 
 

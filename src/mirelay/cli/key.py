@@ -87,6 +87,7 @@ def restore_key(file: BinaryIO, new_data: bool, directory: StateDirectory, as_js
     if new_data:
         write_file_atomically(directory.new_data_marker_path, b"")
         directory.restore_marker_path.unlink(missing_ok=True)
+        directory.nonce_key_path.unlink(missing_ok=True)  # A copy then counts as another machine.
     elif directory.restore_marker_path.exists():
         advice = describe_required_records(directory)
         lines.append(f"The backup has no used examples or exclusions. {advice}")

@@ -31,11 +31,7 @@ from mirelay.contributor.data_stamps import has_example_stamps
 from mirelay.contributor.decision_contents import refresh_selection
 from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.host import Contributor, NoPendingTurnError
-from mirelay.contributor.moved_records import (
-    needs_complete_record,
-    require_moved_decisions,
-    require_moved_examples,
-)
+from mirelay.contributor.moved_records import require_current_record, require_moved_decisions
 from mirelay.contributor.privacy_terms import (
     infer_shown_guarantee,
     is_notice_current,
@@ -147,10 +143,9 @@ class Session:
 
     async def _require_moved_records(self, client: NetworkClient) -> None:
         directory = self._device.directory
+        account = await client.get_account_or_empty(self._account_id)
+        await require_current_record(self._device, client, account.turn_ids)
         is_restored = directory.restore_marker_path.exists()
-        if is_restored or await needs_complete_record(directory, client):
-            account = await client.get_account_or_empty(self._account_id)
-            await require_moved_examples(directory, client, account.turn_ids)
         if is_restored and has_example_stamps((await client.get_genesis()).task):
             require_moved_decisions(directory)
 

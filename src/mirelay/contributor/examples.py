@@ -142,8 +142,9 @@ class UsedExamples:
             return _UsedExamplesFile(2, memoryview(b""))
         except ValueError as error:
             raise StateError(
-                f"Cannot read {self._path}: {error}. Restore it from a copy, or delete it and "
-                "continue with new data only, because a turn on used examples earns nothing."
+                f"Cannot read {self._path}: {error}. Restore it from a copy, or delete it, run "
+                "`mirelay key restore FILE --new-data`, and continue with new data only, because a "
+                "turn on used examples earns nothing."
             ) from error
 
     def _save_fields(self, **changes: object) -> None:

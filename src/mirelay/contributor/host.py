@@ -239,6 +239,7 @@ class Contributor(Worker):
             result.references,
             result.weights_hash,
             round_example_count(example_count) or UNSET,
+            nonce=self.device.create_nonce(),
         )
         await self.send_if_allowed(
             result.example_ids, lambda: self.client.submit_request(self.key, request)

@@ -1,14 +1,20 @@
 """After `key restore` in a new directory, nothing runs until the old machine's records are there.
 
 The key backup has none of them, because it would be outdated after the next turn or exclusion.
+A directory that has returned from a backup is refused too.
 """
 
 from collections.abc import Sequence
 
+import msgspec
+
 from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.selections import list_missing_decision_files
-from mirelay.contributor.state import StateDirectory, StateError
+from mirelay.contributor.state import Device, StateDirectory, StateError
+from mirelay.protocol.entries import GENESIS_INDEX, LedgerEntry
+from mirelay.protocol.records import Turn
+from mirelay.protocol.signing import SignedMessage
 
 
 def describe_required_records(directory: StateDirectory) -> str:
@@ -29,27 +35,60 @@ def require_moved_decisions(directory: StateDirectory) -> None:
         )
 
 
-async def needs_complete_record(directory: StateDirectory, client: NetworkClient) -> bool:
-    """Under `epsilon`, an example that the record lacks would spend its budget again."""
-    if directory.new_data_marker_path.exists():
-        return False
-    return (await client.get_recipe(None)).epsilon is not None
-
-
-async def require_moved_examples(
-    directory: StateDirectory, client: NetworkClient, turn_ids: Sequence[int]
+async def require_current_record(
+    device: Device, client: NetworkClient, turn_ids: Sequence[int]
 ) -> None:
-    """The record is current if it has the latest submission among the account's `turn_ids`."""
+    """The record is current if it has the latest submission among the account's `turn_ids`.
+
+    It may lack that of another machine, which has other data, except after `key restore` and under
+    `epsilon`, where an example would spend its budget again.
+    """
+    directory = device.directory
+    is_restored = directory.restore_marker_path.exists()
+    if not is_restored and directory.new_data_marker_path.exists():
+        return
     for turn_id in reversed(turn_ids):
-        if (submission := (await client.get_turn(turn_id)).submission) is None:
+        if (submission := (turn := await client.get_turn(turn_id)).submission) is None:
             continue
         if UsedExamples(directory).has_submission(submission.weights_hash):
             return
+        if is_restored or (await client.get_recipe(None)).epsilon is not None:
+            origin = "on another machine or from a later state of this directory"
+        elif device.is_own_nonce(await _fetch_nonce(client, turn, submission.time_ms)):
+            origin = "from a later state or a copy of this directory"
+        else:
+            return
         raise StateError(
-            f"This account has submitted turn {turn_id} on another machine or from a later state "
-            "of this directory, and its examples are not recorded here. "
-            + _describe_remedy(directory)
+            f"This account has submitted turn {turn_id} {origin}, and its examples are not "
+            f"recorded here. {_describe_remedy(directory)}"
         )
+
+
+async def _fetch_nonce(client: NetworkClient, turn: Turn, time_ms: int) -> str:
+    """Bisect the ledger for the submission of `turn` at `time_ms`. No route names its entry."""
+    first_index, last_index = GENESIS_INDEX, client.index
+    upper_index = last_index
+    while first_index < upper_index:
+        middle_index = (first_index + upper_index) // 2
+        if (await _fetch_entry(client, middle_index)).time_ms < time_ms:
+            first_index = middle_index + 1
+        else:
+            upper_index = middle_index
+    for index in range(first_index, last_index + 1):
+        if (entry := await _fetch_entry(client, index)).time_ms > time_ms:
+            break
+        for command in entry.commands:
+            if isinstance(command, SignedMessage) and command.signer == turn.account_id:
+                fields = msgspec.json.decode(command.payload)  # It may be of retired rules.
+                if (fields.get("type"), fields.get("turn_id")) == ("submit_turn", turn.turn_id):
+                    return str(fields.get("nonce"))
+    return ""
+
+
+async def _fetch_entry(client: NetworkClient, index: int) -> LedgerEntry:
+    while not (entries := await client.get_ledger(index, 1)):
+        await client.get_network(min_index=index)  # Waits if the replica lags.
+    return entries[0]
 
 
 def _describe_remedy(directory: StateDirectory) -> str:

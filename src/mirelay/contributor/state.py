@@ -32,6 +32,7 @@ from mirelay.storage.keys import KeyFileError, load_key, save_key
 
 # Sequence numbers are reserved in blocks, so that a heartbeat rarely waits for an fsync.
 _SEQUENCE_BLOCK_SIZE = 2**30  # One block outlasts a process, so no later poll waits for an fsync.
+_NONCE_HALF_LENGTH = 16  # In hexadecimal digits.
 
 _logger = logging.getLogger(__name__)
 
@@ -81,6 +82,8 @@ class StateDirectory:
         # It exists from `key restore --new-data` until this directory's next submission.
         self.new_data_marker_path = path / "new-data"
         self.key_path = path / "key.json"
+        # Every copy of the whole directory shares it, and `key restore` creates another.
+        self.nonce_key_path = path / "nonce.key"
         self.checkpoint_file = CheckpointFile(path, "mirelay ledger accept-restore")
         self.generation_file = GenerationFile(path)
 
@@ -92,6 +95,7 @@ class StateDirectory:
             else:
                 save_key(SigningKey.generate(), self.key_path)
             self.write_file("invite.json", _InviteFile(invite))
+            self.load_or_create_nonce_key()
 
     def restore_key(self, key: SigningKey, invite: Invite) -> Path | None:
         """Never overwrite a key file. Return the new path of a damaged one."""
@@ -153,6 +157,16 @@ class StateDirectory:
                 f"{str(error).rstrip('.')}. Restore it with `mirelay key restore FILE`, or start "
                 "a new account in another --directory."
             ) from error
+
+    def load_or_create_nonce_key(self) -> bytes:
+        """An unreadable file is replaced. On a full disk, the key lasts for one process."""
+        with suppress(OSError):
+            if len(key := self.nonce_key_path.read_bytes()) == blake3.key_size:
+                return key
+        key = secrets.token_bytes(blake3.key_size)
+        with suppress(OSError):
+            write_file_atomically(self.nonce_key_path, key, mode=0o600)
+        return key
 
     def create_client(
         self,
@@ -229,10 +243,23 @@ class Device:
         # Nothing writes this file, and no copy keeps its inode. So a copy is another device.
         lock_status = (directory.path / "lock").stat()
         self._lock_identity = f"{lock_status.st_ino} {lock_status.st_mtime_ns}"
+        self._nonce_key = directory.load_or_create_nonce_key()
 
     @property
     def device_id(self) -> str:
         return blake3(f"{self._content.device_id} {self._lock_identity}".encode()).hexdigest(16)
+
+    def create_nonce(self) -> str:
+        """Without the nonce key, the result cannot be told from a random nonce."""
+        return self._append_mac(secrets.token_hex(_NONCE_HALF_LENGTH // 2))
+
+    def is_own_nonce(self, nonce: str) -> bool:
+        """Return whether `nonce` is from this directory, in any earlier or later state."""
+        return nonce == self._append_mac(nonce[:_NONCE_HALF_LENGTH])
+
+    def _append_mac(self, prefix: str) -> str:
+        mac = blake3(prefix.encode(), key=self._nonce_key)
+        return prefix + mac.hexdigest(_NONCE_HALF_LENGTH // 2)
 
     def allocate_sequence(self) -> int:
         sequence = self._next_sequence
