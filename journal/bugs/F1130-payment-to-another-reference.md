@@ -44,4 +44,7 @@ The ledger, the paid files and the copies in `operator/payouts/` are equal, sinc
 **Nor for the pool.** A restored ledger does not know how much was paid from the lost entries, and after an unnoticed rollback not even that any are lost. It reserves the returned rewards for new turns before an export reads any paid file.
 The export can then only pay those confirmed rewards, which exceeds the funding, or leave honest work unpaid. It pays them, and reports the excess of each account, which the operator can subtract from the next funding.
 
+**Untried.** For the pool, it is the new ledger command above. For the voucher, a restore from before the upgrade could suspend the vouchers of 0.3.0, as [F22](F22-keyless-vouchers.md) does for keyless ones.
+Vouchers have no date, so that would end all unredeemed ones, and the operator who replaces them could tell the two histories apart no better than the export.
+
 **Tests.** Both have expected failures in `tests/operator/test_payouts.py`. The test between them is the second history.

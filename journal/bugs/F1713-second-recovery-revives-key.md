@@ -24,6 +24,10 @@ and its successor does not run. Otherwise the key would stop the ledger or the s
 A successor that does not run still gets a discarded key, because another copy of the directory may have revoked it too. A replacement by 0.4.0 has no such record, and is only named.
 
 **What remains.** No rule can revoke a key before `accept-restore`. The restored replicas have exactly the disks and keys that they had before the revocation, when they had to admit it, and only the operator's directory knows better.
+Nor does another operator directory know a replacement that it did not make, and without a majority of the others, a discarded key would stop the ledger.
+
+**Untried.** For a successor that 0.4.0 made, `accept-restore` could ask the running replica for its public key, which needs a new field in its status. For an unfinished replacement, it could commit the member in the plan file.
+In both cases, the command now names the replica, and `network replace` revokes its keys.
 
 **Cost.** Both commands read the log once more. After `--keep-keys`, a validator whose replacement was lost is absent until it is replaced again.
 

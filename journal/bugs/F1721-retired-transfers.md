@@ -17,6 +17,9 @@ In 18 random ledgers that 0.3.0 wrote, with both rules, all 12,308 rewards match
 **What remains.** A replica can still change the fee of an abandoned turn within `expiry_fee`, which goes to the forfeited pool, and forge the ticket for such a turn. Recomputing it needs the old roles, deadlines and refusal rates, with state that no longer exists.
 That was not built: under its own rules, a leader could charge a holder as much by dropping its submission until the deadline. The earlier release still verifies its own entries, and the command says so.
 
+**Untried.** A port of 0.3.0's fees, deadlines and refusal rates, about 200 lines, would refuse such an entry. Reading the deadlines from the stored events would not, because the replica forges those too.
+Neither protects the credits. With 0.3.0's ledger driver, two unsigned `ExpireTurn` commands and a later time charged a successor the whole `expiry_fee`, and 0.3.0 verified that ledger.
+
 **Cost.** Each retired entry is applied twice during a verification. Replicas do not run the check.
 
 **Tests.** `tests/releases/test_forged_entries.py`. Its last case is expected to fail. `create_scored_ledger.py` writes the random ledgers.

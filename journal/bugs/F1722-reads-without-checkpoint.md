@@ -10,4 +10,6 @@
 It must answer in the first, because reads continue without a majority, and must not in the second. Forwarding to the leader, or a lease from it, changes nothing while it is cut off.
 Refusing all such requests would end `curl`, the dashboard's first read and every new client's in each outage, and a cookie does not reach another replica's host. The checkpoint is that missing information.
 
+**Untried.** A follower could ask the leader for its commit index before such a read, and answer alone after a timeout. That would remove only the cases without a fault, and add a round trip to each such read.
+
 **Test.** `tests/end_to_end/test_reads_without_checkpoint.py`, expected to fail.

@@ -1,4 +1,4 @@
-# F1943: a state directory from an earlier backup publishes used examples again (fixed under `epsilon`)
+# F1943: a state directory from an earlier backup publishes used examples again (open for a second machine)
 
 **Found by** the model-run fix of [F1750](F1750-restore-forgets-used-examples.md), by reading. A unit test confirmed it.
 
@@ -12,10 +12,22 @@ another machine with the same account and `DATA`. Under `epsilon`, they then spe
 **Cost.** Under `epsilon`, two machines that share an account need that command at each change of machine, so each should have its own account. Every
 start reads the recipe once more.
 
-**Still open.** Without `epsilon`, the same comparison would refuse two machines that share an account with different data, which the manual allows,
-and the examples are already public. The ledger does not say which machine sent a submission, and it must not have the ids of examples. A device id in
-each submission would not help, because a directory that is copied back gets a new one. Also under `epsilon`, the comparison misses an upload that
-never became a submission, and a second machine that is already running.
+**Without `epsilon`,** that comparison would refuse two machines that share an account with different data, which the manual allows. The device id cannot
+tell the cases apart, because a directory that is copied back gets a new one. `join` now writes `nonce.key`, which every backup shares, and half of a
+submission's nonce is a MAC of the other half under that key. If the record lacks the latest submission, a start finds it in the ledger by its time, and
+refuses if the nonce is its own. `--new-data` replaces the key. No message changes, and others cannot tell which machine sent a submission.
 
-**Tests.** `contributor/test_privacy_terms.py::test_outdated_record_stops_private_turns`.
-`contributor/test_key_backup.py::test_state_directory_from_an_earlier_backup_refuses_its_outdated_record` is expected to fail.
+With three replicas and a validator as processes, backups from before and after the first turn were refused, also with one replica down. Release 0.4.0 took
+a turn from the same backup. Two machines with their own `nonce.key` took turns alternately.
+
+**Rejected, by argument.** A nonce that is derived from the turn id needs no search, but a refusal that the ledger has recorded would then apply to every retry.
+
+**Its cost.** Each start reads the account's turns back to the latest submission, and after another machine's about log2(entries) ledger entries. If a second
+machine got a copy of the whole directory, or the record was deleted, `--new-data` is needed once.
+
+**Still open.** Without `epsilon`, a second machine with the same data looks like one with other data, because the ledger must not have the ids of examples.
+A backup by 0.4.0 has no key. Only the latest submission is compared, so another machine's hides a rollback. Comparing the earlier ones too is untried, and
+costs a search for each. Also under `epsilon`, the comparison misses an upload that never became a submission, and a second machine that is already running.
+
+**Tests.** `contributor/test_privacy_terms.py::test_outdated_record_stops_private_turns`, and in `contributor/test_key_backup.py`,
+`test_state_directory_from_an_earlier_backup_refuses_its_outdated_record` and the next two. The last of them is expected to fail.

@@ -37,6 +37,7 @@ It and `memory_snapshot` passed 300 seeds each, as did the default schedule.
 
 **What remains.** A peer that has rebooted or recovered has no samples. It and the restored replica then have exactly the state of a history in which that replica was cut off at the snapshot, and in which they must elect a leader.
 Samples on disk would need the time that passed during the reboot, which only the wall clock has. A snapshot that is younger than the tolerance of 2 s is likewise equal to a pause of the clock, and no tolerance helps against a shorter one.
+Samples on disk with the wall clock's time are untried: they would cover a rebooted peer, but not one with a new disk, and a step of that clock would raise a false alarm.
 Only the hypervisor knows, and its generation id could not be tried without a virtual machine. [docs/consensus.md](../../docs/consensus.md#memory-snapshots) lists the other limits.
 
 **Tests.** `tests/consensus/test_memory_snapshots.py`, with an expected failure for each of those two cases, and `tests/end_to_end/test_lost_machines.py`. Queued messages and a hypervisor that advances the clock have no test.
