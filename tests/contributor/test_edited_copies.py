@@ -11,6 +11,7 @@ from mirelay.cli.indexing import index_with_progress
 from mirelay.contributor.decision_contents import refresh_selection
 from mirelay.contributor.review.session import Decision
 from mirelay.contributor.state import StateDirectory
+from mirelay.tasks.sequences.readers import create_reader
 from mirelay.tasks.text.files import scan_text_files
 from mirelay.tasks.text.formats import TextFormat
 from tests.contributor.test_review import create_specification, list_keys, start_session
@@ -59,6 +60,19 @@ def write_speech(path, seed):
         file.writeframes(np.concatenate(syllables).astype("<i2").tobytes())
     path.with_suffix(".txt").write_text("Ja")
     return path
+
+
+@pytest.mark.parametrize("name", ["a.wav.bak", "recording"])
+def test_excluded_recording_with_another_suffix_covers_its_copy(speech, tmp_path, name):
+    """F2197"""
+    (speech.data / name).write_bytes(write_speech(speech.data / "b.wav", 0).read_bytes())
+    (state := StateDirectory(tmp_path / "exclusions")).path.mkdir()
+    specification = create_specification("speech", speech.task._options)
+    confirm_selection(state, specification, speech.data, exclude=[name])
+    reader = create_reader("speech", json.loads(specification.options_json))
+    with refresh_selection(state, specification, speech.data).activate():
+        reader.read_path(speech.data)
+    assert [item.path for item in reader.examples.values()] == [b"a.wav"]
 
 
 @pytest.mark.parametrize("suffix", ["mp3", "aac", "wav"])

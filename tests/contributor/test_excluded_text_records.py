@@ -75,7 +75,7 @@ async def test_running_contributor_reloads_for_new_fingerprints():
     """F2171: no id and no stamp has changed."""
     exclusion = Exclusion(b"omit", frozenset(), fingerprints=bytes(8))
     worker, selection = AsyncMock(), DataSelection(review=Review(exclusions=(exclusion,)))
-    worker._get_example_check.return_value.refresh_selection = lambda: selection
+    worker._get_example_check.return_value.refresh_selection = lambda _: selection
     worker.trainer = Mock(selection=DataSelection(), data_stamps=frozenset())
     worker.trainer.read_data_stamps.return_value = frozenset()
     worker.run_computation.side_effect = lambda function: function()

@@ -1,7 +1,9 @@
 """Which files and records `refresh_selection` reads for an exclusion, and what it stores."""
 
+import gzip
 import json
-from unittest.mock import Mock
+import random
+from unittest.mock import Mock, create_autospec
 
 import pytest
 from blake3 import blake3
@@ -13,11 +15,13 @@ from mirelay.contributor import decision_contents
 from mirelay.contributor.decision_contents import refresh_selection
 from mirelay.contributor.selections import get_record_key, update_review
 from mirelay.contributor.state import StateDirectory
+from mirelay.contributor.turn_examples import TurnExampleCheck
 from mirelay.protocol.types import BlobReference
-from mirelay.tasks.data.selection import EXAMPLE_ID_BYTES, Exclusion, Review
+from mirelay.tasks.chat.reader import ChatReader
+from mirelay.tasks.data.selection import EXAMPLE_ID_BYTES, DataSelection, Exclusion, Review
 from mirelay.tasks.sequences.readers import create_reader
 from tests.contributor.test_edited_copies import chat as chat
-from tests.contributor.test_exclusion_rule import list_excluded_items
+from tests.contributor.test_exclusion_rule import draw_letters, list_excluded_items
 from tests.contributor.test_used_text import create_text
 from tests.support.known_bugs import expect_failure
 from tests.tasks.sequence_models import create_conversation, write_records
@@ -107,8 +111,9 @@ def test_damaged_processor_needs_a_download(chat, tmp_path):
     ("path", "pattern"),
     [
         ("Kids/diary.txt", "Kids"),
-        pytest.param("diary.txt.bak", "*.bak", marks=expect_failure("F2197: it is not read")),
-        pytest.param("Hidden/Kids/diary.txt", "Kids", marks=expect_failure("F2198: no match")),
+        *(("diary.txt.bak", "*.bak"), ("Kids/diary", "Kids"), ("diary.org", "*.org")),  # F2197
+        *(("Hidden/Kids/diary.txt", "Kids"), (".notes/diary.txt", ".notes/d*")),  # F2198
+        *(("Trash/a/.notes/diary.txt", ".notes"), ("Trash/diary.txt~", "*~")),
     ],
 )
 def test_excluded_file_covers_its_copy(chat, state, root, path, pattern):
@@ -118,3 +123,115 @@ def test_excluded_file_covers_its_copy(chat, state, root, path, pattern):
     for name in (path, "copy.txt"):
         (root / name).write_text(create_text(0, 1))
     assert apply_patterns(state, chat, root, pattern) == {b"copy.txt"}
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-16", "utf-16-be"])
+def test_excluded_backup_covers_a_short_conversation(chat, state, root, encoding):
+    """F2197: its system prompt does not count."""
+    system = {"system": create_text(0, 1, 20)}
+    records = [create_conversation("Who is ill?", name) | system for name in ("Anna", "Nobody")]
+    (root / "chats.bak").write_text(json.dumps(records[0]), encoding)
+    write_records(root / "chats.jsonl", *records)
+    assert apply_patterns(state, chat, root, "*.bak") == {b"chats.jsonl:1"}
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["Private", pytest.param("Private/disk", marks=expect_failure("F2210: it is not followed"))],
+)
+def test_excluded_link_to_a_directory_covers_its_copies(chat, state, root, tmp_path, name):
+    """F2210"""
+    (target := tmp_path / "disk").mkdir()
+    (root / name).parent.mkdir(exist_ok=True)
+    (root / name).symlink_to(target)
+    (target / "loop").symlink_to(root)
+    (root / "all").symlink_to(tmp_path)
+    for path, seed in ((target / "a.txt", 0), (root / "copy.txt", 0), (root / "other.txt", 1)):
+        path.write_text(create_text(seed, 1))
+    assert apply_patterns(state, chat, root, "Private", "all") == {b"copy.txt"}
+
+
+def test_excluded_link_does_not_read_the_state_directory(chat, root, tmp_path):
+    """F2210: the selection would otherwise grow with each refresh."""
+    (state := StateDirectory(tmp_path / "disk/state")).path.mkdir(parents=True)
+    (root / "Private").symlink_to(tmp_path / "disk")
+    (root / "Private/a.txt").write_text(create_text(0, 1))
+    confirm_selection(state, chat, root, exclude=["Private"])
+    assert refresh_selection(state, chat, root) == refresh_selection(state, chat, root)
+
+
+@pytest.mark.parametrize("fields", [{}, {"weight": 0}])
+def test_system_prompt_in_a_formatted_field_does_not_count(chat, state, root, fields):
+    """F2211"""
+    system, reply = create_text(0, 1, 20), create_text(1, 1, 100)
+    record = create_conversation("Go", reply) | {"system": system, "text": f"{system} Go {reply}"}
+    write_records(root / "omit.jsonl", record | fields)
+    write_records(root / "other.jsonl", create_conversation("Hi", "Yes") | {"system": system})
+    (root / "copy.md").write_text(reply)
+    assert apply_patterns(state, chat, root, "omit.jsonl") == {b"copy.md"}
+
+
+@pytest.mark.parametrize("schema", ["messages", "prompt"])
+def test_unusable_conversation_covers_a_quotation_of_its_reply(chat, state, root, schema):
+    """F2212: a shared prompt is no whole item."""
+    prompt, reply, other = (draw_letters(random.Random(n), n) for n in (400, 300, 3000))
+    records = {
+        "messages": create_conversation(prompt, reply),
+        "prompt": {"prompt": prompt, "completion": reply},
+    }
+    write_records(root / "omit.jsonl", records[schema] | {"tools": [{"name": "search"}]})
+    for name, text in (("export.md", reply), ("other.md", prompt)):
+        (root / name).write_text(f"{other} {text} {other}")
+    assert apply_patterns(state, chat, root, "omit.jsonl") == {b"export.md"}
+
+
+@pytest.mark.parametrize("name", ["log.jsonl", "log.txt"])
+def test_growing_excluded_file_is_not_tokenized_again(chat, state, root, monkeypatch, name):
+    """F2213: that outlasted each turn."""
+    generator = random.Random(0)
+    texts = [draw_letters(generator, 1000) for _ in range(100)]
+    lines = [json.dumps({"text": text}) if name == "log.jsonl" else text for text in texts]
+    (root / name).write_text("\n".join(lines[:-1]))
+    (root / "first.md").write_text(texts[0])
+    (root / "last.md").write_text(texts[-1])
+    assert apply_patterns(state, chat, root, name) == {b"first.md"}
+    (root / name).write_text("\n".join(lines))
+    check_text = create_autospec(ChatReader._check_text, side_effect=ChatReader._check_text)
+    monkeypatch.setattr(ChatReader, "_check_text", check_text)
+    refresh_selection(state, chat, root, is_partial=True)
+    assert sum(len(call.args[1]) for call in check_text.call_args_list) <= len(texts[-1])
+    assert list_excluded_items(chat, root.parent) == {b"first.md", b"last.md"}
+
+
+@expect_failure("F2197: no archive or binary document is unpacked")
+def test_excluded_archive_covers_its_copy(chat, state, root):
+    (root / "copy.txt").write_text(text := create_text(0, 1))
+    (root / "diary.txt.gz").write_bytes(gzip.compress(text.encode()))
+    assert apply_patterns(state, chat, root, "*.gz") == {b"copy.txt"}
+
+
+def test_other_formats_add_a_bounded_size(chat, state, root, monkeypatch):
+    """F2197: the smallest files are read first, and a backup of a usable format always is."""
+    monkeypatch.setattr(decision_contents, "MAX_OTHER_FORMAT_BYTES", 5000)
+    (path := root / "project").mkdir()
+    generator = random.Random(0)
+    for index in range(20):
+        (path / f"{index}.log").write_text(draw_letters(generator, 4000))
+    (path / "image.bin").write_bytes(generator.randbytes(500))
+    for name, length in (("diary", 1000), ("book.txt.bak", 5000)):
+        for target in (path / name, root / f"{name}.md"):
+            target.write_text(draw_letters(random.Random(length), length))
+    assert apply_patterns(state, chat, root, "project") == {b"diary.md", b"book.txt.bak.md"}
+    assert len(refresh_selection(state, chat, root).review.excluded_fingerprints) < 8000
+
+
+def test_growing_log_does_not_change_the_selection_during_a_turn(chat, state, root):
+    """F2197: each change makes the contributor load DATA again."""
+    (root / "app.log").write_text(create_text(0, 1))
+    confirm_selection(state, chat, root, exclude=["*.log"])
+    check = TurnExampleCheck(state, chat, root)
+    selection = check.refresh_selection(DataSelection())
+    assert (review := selection.review).excluded_fingerprints
+    (root / "app.log").write_text(create_text(0, 1) + create_text(1, 1))
+    assert check.refresh_selection(selection).review.has_same_contents(review)
+    assert not check.refresh_selection().review.has_same_contents(review)

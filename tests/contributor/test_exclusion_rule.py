@@ -8,6 +8,7 @@ import tracemalloc
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from mirelay.cli.data_selection import confirm_selection
 from mirelay.contributor.decision_contents import refresh_selection
@@ -20,7 +21,6 @@ from mirelay.tasks.sequences.readers import create_reader
 from mirelay.tasks.text.edited_copies import compute_fingerprints, has_excluded_text
 from tests.contributor.test_edited_copies import chat  # noqa: F401
 from tests.contributor.test_review import list_keys, start_session
-from tests.support.known_bugs import expect_failure
 from tests.tasks.sequence_models import create_conversation, write_records
 
 KINDS = ("file", "record", "prompt", "reply", "exchange")
@@ -158,6 +158,15 @@ def test_only_an_excluded_file_excludes_a_system_prompt(specification, tmp_path)
     assert list_excluded_items(specification, tmp_path) == {b"b.jsonl:1"}
 
 
+@pytest.mark.parametrize("character", "\xa0\xab\u2014\u2019\u201c\u202f\u3000")
+def test_typographic_character_does_not_count(character):
+    """F2214"""
+    words = textwrap.wrap(draw_letters(random.Random(0), 200), 8)
+    for excluded, copy in ((" ", character), (character, " ")):
+        with activate_exclusion(excluded.join(words)):
+            assert has_excluded_text(copy.join(words).encode())
+
+
 def test_many_excluded_records_stay_small(tmp_path):
     """F2152: each of them took 1 kB in the file, and 40 kB in a contributor."""
     count, length = 100_000, 220
@@ -204,7 +213,6 @@ def test_exclusion_of_an_unusable_item_covers_its_usable_copy(specification, tmp
     assert list_excluded_items(specification, tmp_path) == {b"copy.md"}
 
 
-@expect_failure("F2155: the bytes of a file that cannot be parsed are not decoded")
 @pytest.mark.parametrize("kind", ["utf-16", "escaped", "last record"])
 def test_exclusion_of_an_undecodable_file_covers_its_usable_copy(specification, tmp_path, kind):
     generator, root = random.Random(0), tmp_path / "data"
@@ -221,3 +229,35 @@ def test_exclusion_of_an_undecodable_file_covers_its_usable_copy(specification, 
     confirm_selection(state, specification, root, exclude=["omit.*"])
     with refresh_selection(state, specification, root).activate():
         assert has_excluded_text(text.encode())
+
+
+@pytest.mark.parametrize("name", ["omit.txt", "omit.old"])
+@pytest.mark.parametrize("task_name", ["chat", "next-byte"])
+@pytest.mark.parametrize(
+    ("encoding", "alphabet"),
+    [
+        *((name, "абвгдежзиклмн ") for name in ("cp1251", "koi8-r", "utf-16-le", "utf-32")),
+        *(("cp1252", "abcdeéèçœ "), ("cp1250", "abcdeąłśż "), ("mac-roman", "abcdeéèç ")),
+        *(
+            ("shift-jis", "あいうえお日本語表"),
+            ("gbk", "我们的日记很长"),
+            ("euc-kr", "가나다라마 "),
+        ),
+    ],
+)
+def test_exclusion_in_another_encoding_covers_only_its_copy(
+    specification, tmp_path, encoding, alphabet, task_name, name
+):
+    """F2155"""
+    generator, root = random.Random(0), tmp_path / "data"
+    root.mkdir()
+    text, other = ("".join(generator.choices(alphabet, k=400)) for _ in range(2))
+    (root / name).write_text(text, encoding)
+    (state := StateDirectory(tmp_path / "state")).path.mkdir()
+    task = replace(specification, name=task_name)
+    confirm_selection(state, task, root, exclude=[name])
+    with refresh_selection(state, task, root).activate():
+        for item in (text, text[50:150], f"{text} \N{GRINNING FACE}"):
+            assert has_excluded_text(item.encode())
+        for item in (other, text[:100] + other, text[:100] + "\N{GRINNING FACE}" * 400):
+            assert not has_excluded_text(item.encode())

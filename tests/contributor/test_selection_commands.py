@@ -86,10 +86,11 @@ def test_failed_command_stores_the_excluded_content(workspace, run_command, monk
     assert set(workspace.list_labels()) == {"cat/All/2.jpg"}
 
 
+@pytest.mark.parametrize("convert_case", [str, str.lower])
 @pytest.mark.parametrize(
     "album", ["Marked", "Hidden", ".kids", ".Kids", "Trash", "Family/Hidden/2020"]
 )
-def test_excluded_hidden_album_covers_its_copies(workspace, album):
+def test_excluded_hidden_album_covers_its_copies(workspace, album, convert_case):
     """F2142: its thumbnails and version histories, which can copy any photo, do not count."""
     write_photos(workspace.root / "cat/All", [1, 2])
     path = write_photos(workspace.root / "cat" / album, [1])
@@ -97,7 +98,18 @@ def test_excluded_hidden_album_covers_its_copies(workspace, album):
     if album == "Marked":
         (path / ".nomedia").touch()
     assert len(workspace.list_labels()) == 2
-    workspace.run_command(exclude=[album.partition("/")[0].lower()])
+    workspace.run_command(exclude=[convert_case(album.partition("/")[0])])
+    assert set(workspace.list_labels()) == {"cat/All/2.jpg"}
+
+
+def test_pattern_that_matches_only_inside_a_hidden_album_covers_its_copies(workspace):
+    """F2198"""
+    write_photos(workspace.root / "cat/All", [1, 2])
+    write_photos(workspace.root / "cat/Hidden/2020/Kids", [1])
+    for name in ("Hidden/Other", "Hidden/Thumbnails/Kids", "Hidden/.git/Kids", ".local/Kids"):
+        write_photos(workspace.root / "cat" / name, [2])
+    (workspace.root / "cat/Hidden/Kids").symlink_to(workspace.root / "cat/All")
+    workspace.run_command(exclude=["kids"])
     assert set(workspace.list_labels()) == {"cat/All/2.jpg"}
 
 

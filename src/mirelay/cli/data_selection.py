@@ -13,7 +13,11 @@ from mirelay.cli.common import run_command
 from mirelay.cli.indexing import format_path
 from mirelay.client.task_files import fetch_task, find_downloaded_task
 from mirelay.contributor.data_stamps import has_example_stamps, list_data_files
-from mirelay.contributor.decision_contents import refresh_selection, store_origin
+from mirelay.contributor.decision_contents import (
+    iterate_hidden_matches,
+    refresh_selection,
+    store_origin,
+)
 from mirelay.contributor.moved_records import require_moved_decisions
 from mirelay.contributor.selections import (
     DecisionRecord,
@@ -26,7 +30,12 @@ from mirelay.contributor.selections import (
 )
 from mirelay.contributor.state import StateDirectory
 from mirelay.protocol.network import TaskSpecification
-from mirelay.tasks.data.selection import DataSelection, get_parent_path, matches_any_pattern
+from mirelay.tasks.data.selection import (
+    DataSelection,
+    RelatedSelection,
+    get_parent_path,
+    matches_any_pattern,
+)
 from mirelay.tasks.photos.scanning import scan_directory
 
 
@@ -161,10 +170,13 @@ def _parse_patterns(stored: frozenset[bytes], texts: Sequence[str], root: Path) 
     """Refuse a new pattern without a match, because a misspelled exclusion would expose files."""
     patterns = frozenset(_parse_pattern(text, root) for text in texts)
     if patterns - stored:
-        files, skipped_paths = scan_directory(root, ())
-        paths = [file.path for file in files] + [item.path for item in skipped_paths]
+        scan, related = scan_directory(root, ()), RelatedSelection(DataSelection())
+        paths = [file.path for file in scan.files] + [item.path for item in scan.skipped_paths]
         for pattern in sorted(patterns - stored):
-            if not any(matches_any_pattern(path, frozenset([pattern])) for path in paths):
+            single = frozenset([pattern])
+            if not any(matches_any_pattern(path, single) for path in paths) and not any(
+                iterate_hidden_matches(root, related, single, scan)
+            ):
                 raise click.UsageError(
                     f"The pattern {os.fsdecode(pattern)!r} matches no path in {format_path(root)}."
                 )

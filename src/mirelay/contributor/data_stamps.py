@@ -20,8 +20,8 @@ from mirelay.tasks.registry import TEXT_TASK_NAME
 from mirelay.tasks.sequences.options import SEQUENCE_SUFFIXES
 from mirelay.tasks.text.files import TEXT_SUFFIXES
 
-_SUFFIXES_BY_TASK = {TEXT_TASK_NAME: TEXT_SUFFIXES, **SEQUENCE_SUFFIXES}
-_SCANNING_TASK_NAMES = (*PHOTO_OPTION_TYPES, *_SUFFIXES_BY_TASK)  # They read only scanned files.
+SUFFIXES_BY_TASK = {TEXT_TASK_NAME: TEXT_SUFFIXES, **SEQUENCE_SUFFIXES}
+_SCANNING_TASK_NAMES = (*PHOTO_OPTION_TYPES, *SUFFIXES_BY_TASK)  # They read only scanned files.
 
 
 @runtime_checkable
@@ -57,8 +57,12 @@ def list_data_files(task: TaskSpecification, directory: Path) -> list[PhotoFile]
     """Return the files that a built-in task may read, under the active `DataSelection`."""
     class_names = msgspec.json.decode(task.options_json).get("class_names", ())
     files = scan_directory(directory, class_names, is_contributed=True).files
-    suffixes = _SUFFIXES_BY_TASK.get(task.name)
-    return [item for item in files if not suffixes or _get_suffix(item.path) in suffixes]
+    return [item for item in files if has_task_suffix(task, item.path)]
+
+
+def has_task_suffix(task: TaskSpecification, path: bytes) -> bool:
+    suffixes = SUFFIXES_BY_TASK.get(task.name)
+    return not suffixes or _get_suffix(path) in suffixes
 
 
 def _walk_directories(root: Path) -> Iterator[tuple[str, tuple[int, int], list[str]]]:

@@ -8,7 +8,7 @@ import functools
 import os
 import stat
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -17,7 +17,7 @@ import msgspec
 from blake3 import blake3
 from msgspec.structs import replace
 
-from mirelay.contributor.data_stamps import has_example_stamps
+from mirelay.contributor.data_stamps import SUFFIXES_BY_TASK, has_example_stamps, has_task_suffix
 from mirelay.contributor.selections import (
     DecisionRecord,
     Origin,
@@ -39,6 +39,7 @@ from mirelay.tasks.data.selection import (
     RelatedSelection,
     create_label,
     matches_any_pattern,
+    matches_end,
     update_class_names,
 )
 from mirelay.tasks.photos.decoding import (
@@ -55,12 +56,18 @@ from mirelay.tasks.photos.scanning import PhotoFile, Scan, format_stamp, scan_di
 from mirelay.tasks.photos.similarity import compute_signature
 from mirelay.tasks.sequences.options import SEQUENCE_SUFFIXES
 from mirelay.tasks.task import parse_options
-from mirelay.tasks.text.edited_copies import compute_fingerprints
-from mirelay.tasks.text.files import MAX_TEXT_BYTES, TEXT_SUFFIXES
+from mirelay.tasks.text.excluded_files import (
+    MAX_OTHER_FORMAT_BYTES,
+    compute_file_fingerprints,
+    has_inner_suffix,
+    read_excluded_text,
+)
+from mirelay.tasks.text.files import TEXT_SUFFIXES
 from mirelay.weights.parallel import get_core_count
 
 _ORIGIN_SAMPLE_COUNT = 16
 _MAX_THREAD_COUNT = 8
+_MIN_FILE_COST_BYTES = 1024  # This bounds the number of files of other formats that are opened.
 # The file may be readable later, without a change of its stamp.
 _TEMPORARY_REASONS = (SkipReason.UNREADABLE, SkipReason.NO_HEIC_DECODER)
 _HIDDEN_REASONS = (SkipReason.HIDDEN, SkipReason.DELETED)
@@ -69,15 +76,21 @@ _Contents = dict[bytes, Exclusion]  # By excluded path or pattern.
 
 
 def refresh_selection(
-    directory: StateDirectory, task: TaskSpecification, data_path: Path
+    directory: StateDirectory, task: TaskSpecification, data_path: Path, *, is_partial: bool = False
 ) -> DataSelection:
-    """Store the content that the decisions cover now, and return the selection of `data_path`."""
+    """Store the content that the decisions cover now, and return the selection of `data_path`.
+
+    `is_partial` omits linked directories, matches inside hidden ones, and formats that the task
+    does not read. During a turn, a large trash or a growing log could otherwise make it expire.
+    """
     records, finished_rules = load_records(directory, data_path), None
     # The user can exclude more while this reads files.
     while records and finished_rules != (rules := _list_rules(records)):
         if has_example_stamps(task) and data_path.exists():
             # An empty context has no active selection.
-            contextvars.Context().run(_store_contents, directory, task, data_path, records)
+            contextvars.Context().run(
+                _store_contents, directory, task, data_path, records, is_partial
+            )
         records, finished_rules = load_records(directory, data_path), rules
     return combine_records(records, data_path)
 
@@ -95,31 +108,47 @@ def store_origin(directory: StateDirectory, data_path: Path, files: Sequence[Pho
     update_record(directory, get_record_key(data_path), lambda item: item._replace(origin=origin))
 
 
-def read_contents(task: TaskSpecification, root: Path, files: Sequence[PhotoFile]) -> Exclusion:
-    """Return what identifies the examples of `files`, with an empty `path`."""
+def read_contents(
+    task: TaskSpecification,
+    root: Path,
+    files: Sequence[PhotoFile],
+    stored_keys: frozenset[bytes] = frozenset(),
+) -> Exclusion:
+    """Return what identifies the examples of `files`, with an empty `path`.
+
+    The records with `stored_keys` are omitted, so a growing file is not tokenized again.
+    """
     fields = msgspec.json.decode(task.options_json)
     if task.name in PHOTO_OPTION_TYPES:
         options = parse_options(task.name, fields, PHOTO_OPTION_TYPES[task.name])
         read_photo = functools.partial(_read_photo, root, options)
         with ThreadPoolExecutor(min(get_core_count(), _MAX_THREAD_COUNT)) as executor:
             return Exclusion(b"", frozenset()).add_contents(*executor.map(read_photo, files))
-    contents, readable_files = [], []
+    read_file: Callable[[Path], Exclusion] = _read_text
     if task.name in SEQUENCE_SUFFIXES:
         from mirelay.tasks.sequences.readers import create_reader  # It needs extras.
 
         reader = create_reader(task.name, fields)
-    for file in files:
+        read_file = functools.partial(reader.read_contents, stored_keys=stored_keys)
+    contents, finished_files, remaining_bytes = [], [], MAX_OTHER_FORMAT_BYTES
+    # An excluded directory can have gigabytes of logs or source code, which the state cannot hold.
+    for file in sorted(files, key=lambda item: _get_size(item.stamp)):
         path = root / os.fsdecode(file.path)
         with suppress(OSError):
-            if task.name in SEQUENCE_SUFFIXES:
-                contents.append(reader.read_contents(path))
-            elif path.suffix.lower() in TEXT_SUFFIXES:
-                with path.open("rb") as stream:
-                    fingerprints = compute_fingerprints([stream.read(MAX_TEXT_BYTES)])
-                contents.append(Exclusion(b"", frozenset(), fingerprints=fingerprints))
-            readable_files.append(file)
-    keys = frozenset(map(_get_file_key, readable_files))
+            if has_inner_suffix(path.name, SUFFIXES_BY_TASK.get(task.name, ())):
+                contents.append(read_file(path))
+            elif remaining_bytes > 0:
+                contents.append(item := read_file(path))
+                # 16 letters give a fingerprint of 8 bytes.
+                remaining_bytes -= max(2 * len(item.fingerprints), _MIN_FILE_COST_BYTES)
+            finished_files.append(file)
+    keys = frozenset(map(_get_file_key, finished_files))
     return Exclusion(b"", frozenset(), file_keys=keys).add_contents(*contents)
+
+
+def _read_text(path: Path) -> Exclusion:
+    fingerprints = compute_file_fingerprints(read_excluded_text(path, TEXT_SUFFIXES))
+    return Exclusion(b"", frozenset(), fingerprints=fingerprints)
 
 
 def read_photo_id(path: Path) -> bytes:
@@ -131,6 +160,7 @@ def _store_contents(
     task: TaskSpecification,
     data_path: Path,
     records: Mapping[str, DecisionRecord],
+    is_partial: bool,
 ) -> None:
     root, own_key = get_data_root(data_path), get_record_key(data_path)
 
@@ -147,15 +177,17 @@ def _store_contents(
         stored: Iterable[Exclusion], files: dict[bytes, list[PhotoFile]]
     ) -> _Contents:
         keys = {item.path: item.file_keys for item in stored}
-        return {
-            path: replace(read_contents(task, root, new_files), path=path)
-            for path, covered in files.items()
-            if (new_files := [f for f in covered if _get_file_key(f) not in keys.get(path, ())])
-        }
+        contents = {}
+        for path, covered in files.items():
+            stored_keys = keys.get(path, frozenset())
+            new_files = [f for f in covered if _get_file_key(f) not in stored_keys]
+            new_files = [f for f in new_files if not is_partial or has_task_suffix(task, f.path)]
+            if new_files:
+                item = read_contents(task, root, new_files, stored_keys)
+                contents[path] = replace(item, path=path)
+        return contents
 
-    state_path, state_prefixes = directory.path.resolve(), tuple[bytes, ...]()
-    if state_path.is_relative_to(root):
-        state_prefixes = (os.fsencode(state_path.relative_to(root).as_posix()) + b"/",)
+    state_prefixes = _get_state_prefixes(directory, root, b"")
     own = records.get(own_key, DecisionRecord(DataSelection()))
     for key, record in records.items():
         selection, related = record.selection, relate_record(key, record, data_path)
@@ -169,6 +201,14 @@ def _store_contents(
         for group, hidden_group in zip((by_pattern, by_path), hidden_groups, strict=True):
             for path, covered in hidden_group.items():
                 group[path] += (f for f in covered if not f.path.startswith(state_prefixes))
+        patterns = frozenset() if is_partial else selection.exclude_patterns - dropped_patterns
+        for pattern, path in iterate_hidden_matches(root, related, patterns, scan_data()):
+            covered = _list_hidden_files(root, path)
+            by_pattern[pattern] += (f for f in covered if not f.path.startswith(state_prefixes))
+        for pattern, path in _iterate_matching_links(root, related, patterns, scan_data()):
+            prefixes = _get_state_prefixes(directory, root, path)
+            covered = _list_hidden_files(root, path)
+            by_pattern[pattern] += (f for f in covered if not f.path.startswith(prefixes))
         pattern_contents = read_new_contents(selection.pattern_contents, by_pattern)
         path_contents = read_new_contents(selection.review.exclusions, by_path)
         if task.name == "chat":
@@ -193,6 +233,46 @@ def _store_contents(
     )
     if (own_key in records or labels) and not is_origin_current:
         store_origin(directory, data_path, list_files())
+
+
+def _get_state_prefixes(directory: StateDirectory, root: Path, path: bytes) -> tuple[bytes, ...]:
+    """Return how the paths of state files start, if they are below `path` of `root`."""
+    state_path, target = directory.path.resolve(), (root / os.fsdecode(path)).resolve()
+    if not state_path.is_relative_to(target):
+        return ()
+    return (os.fsencode((os.fsdecode(path) / state_path.relative_to(target)).as_posix()) + b"/",)
+
+
+def _iterate_matching_links(
+    root: Path, related: RelatedSelection, patterns: frozenset[bytes], scan: Scan
+) -> Iterator[tuple[bytes, bytes]]:
+    """Yield each pattern with the links to directories that it matches itself.
+
+    A link that is only inside an excluded directory can lead to any tree, such as the system's.
+    """
+    for path, reason in scan.skipped_paths if patterns else ():
+        if reason is not SkipReason.DIRECTORY_LINK:
+            continue
+        link = root / os.fsdecode(path)
+        if root.is_relative_to(target := link.resolve()) or not _has_own_files(target):
+            continue
+        for pattern in _find_matches(related, path, patterns):
+            if _may_enter(link.name, pattern):
+                yield pattern, path
+
+
+def _find_matches(
+    related: RelatedSelection, path: bytes, patterns: frozenset[bytes]
+) -> frozenset[bytes]:
+    """Return the `patterns` that match `path` itself."""
+    paths = [item for item in related.translate_path(path) if matches_end(item, patterns)]
+    return frozenset(p for item in paths for p in patterns if matches_end(item, frozenset([p])))
+
+
+def _may_enter(name: str, pattern: bytes) -> bool:
+    """A directory with a leading dot is entered only for a pattern that names it."""
+    names = map(normalize_class_name, os.fsdecode(pattern).split("/"))
+    return not name.startswith(".") or normalize_class_name(name) in names
 
 
 def _read_record_contents(
@@ -221,12 +301,13 @@ def _read_record_contents(
     return contents
 
 
-def _can_be_excluded(directory: Path) -> bool:
+def _has_own_files(directory: Path) -> bool:
     """Thumbnails, libraries and version histories stay unread, since they copy all files."""
-    return not directory.name.startswith(".") and find_exclusion(directory) in (
-        None,
-        *_HIDDEN_REASONS,
-    )
+    return find_exclusion(directory) in (None, *_HIDDEN_REASONS)
+
+
+def _can_be_excluded(directory: Path) -> bool:
+    return not directory.name.startswith(".") and _has_own_files(directory)
 
 
 def _group_hidden_files(
@@ -254,6 +335,36 @@ def _group_hidden_files(
         {key: [f for entry in items for f in list_files(entry)] for key, items in group.items()}
         for group in groups
     )
+
+
+def iterate_hidden_matches(
+    root: Path, related: RelatedSelection, patterns: frozenset[bytes], scan: Scan
+) -> Iterator[tuple[bytes, bytes]]:
+    """Yield each pattern with the topmost paths that it matches inside hidden directories."""
+
+    def select_patterns(path: bytes, candidates: frozenset[bytes]) -> frozenset[bytes]:
+        if not _has_own_files(directory := root / os.fsdecode(path)):
+            return frozenset()
+        return frozenset(item for item in candidates if _may_enter(directory.name, item))
+
+    stack = []
+    for path, reason in scan.skipped_paths if patterns else ():
+        if reason in _HIDDEN_REASONS and (root / os.fsdecode(path)).is_dir():
+            covering = _group_excluded_files(related, frozenset(), [PhotoFile(path, "", 0)])[0]
+            stack.append((path, select_patterns(path, patterns.difference(covering))))
+    while stack:
+        parent, candidates = stack.pop()
+        if not candidates:
+            continue
+        with suppress(OSError), os.scandir(bytes(root) + b"/" + parent) as entries:
+            for entry in entries:
+                path, is_directory = parent + b"/" + entry.name, entry.is_dir(follow_symlinks=False)
+                selected = select_patterns(path, candidates) if is_directory else candidates
+                matches = _find_matches(related, path, selected)
+                if matches and (is_directory or entry.is_file()):
+                    yield from ((pattern, path) for pattern in matches)
+                if is_directory:
+                    stack.append((path, selected - matches))
 
 
 def _list_hidden_files(root: Path, top_path: bytes) -> list[PhotoFile]:

@@ -44,9 +44,14 @@ class TurnExampleCheck:
         self._approval: _Approval | None = None
         self._directory_stamps: object = None  # At the last `refresh_selection`.
 
-    def refresh_selection(self) -> DataSelection:
+    def refresh_selection(self, previous: DataSelection | None = None) -> DataSelection:
+        """The refresh is partial if no exclusion has been added since the selection `previous`."""
         stamps = self._read_directory_stamps()
-        selection = refresh_selection(self._directory, self._task, self._data_path)
+        selection = refresh_selection(
+            self._directory, self._task, self._data_path, is_partial=previous is not None
+        )
+        if previous is not None and _list_rules(selection) != _list_rules(previous):
+            return self.refresh_selection()
         self._directory_stamps = stamps
         return selection
 
@@ -58,7 +63,9 @@ class TurnExampleCheck:
         try:
             stamps = self._read_directory_stamps()
             if stamps is None or stamps != self._directory_stamps:
-                self.refresh_selection()  # An excluded directory may have received a copy.
+                # An excluded directory may have received a copy.
+                source = self._approval or trainer
+                self.refresh_selection(source.selection if source else None)
             if self._approval is not None and self._is_current(self._approval, ids):
                 return
             if trainer is not None:
@@ -147,9 +154,10 @@ def _approve_examples(
 
 def _get_exclusions(selection: DataSelection) -> object:
     """The result changes with whatever can exclude a copy of a file."""
+    review = selection.review
+    return review.excluded_ids, review.excluded_fingerprints, _list_rules(selection)
+
+
+def _list_rules(selection: DataSelection) -> object:
     selections = [selection, *(item.selection for item in selection.related_selections)]
-    return (
-        selection.review.excluded_ids,
-        selection.review.excluded_fingerprints,
-        [(item.exclude_patterns, item.review.excluded_paths) for item in selections],
-    )
+    return [(item.exclude_patterns, item.review.excluded_paths) for item in selections]

@@ -119,7 +119,9 @@ class Worker:
     async def refresh_dataset(self, *, ignores_new_files: bool = False) -> None:
         """Load the dataset again if its files have changed. No session may be running."""
         trainer = self.trainer
-        selection = await asyncio.to_thread((await self._get_example_check()).refresh_selection)
+        check = await self._get_example_check()
+        previous = trainer.selection if ignores_new_files else None
+        selection = await asyncio.to_thread(check.refresh_selection, previous)
         self._is_reload_unfinished |= not selection.review.has_same_contents(
             trainer.selection.review
         )

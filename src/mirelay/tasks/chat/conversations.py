@@ -17,6 +17,12 @@ _ROLES = {
 _PROMPT_KEYS = ("instruction", "prompt", "question", "context", "input")
 _REPLY_KEYS = ("completion", "output", "response", "answer")
 _SYSTEM_KEYS = ("system", "system_prompt", "system_message")
+_ROLES_BY_KEY = {
+    **dict.fromkeys(_SYSTEM_KEYS, "system"),
+    **dict.fromkeys(_REPLY_KEYS, "assistant"),
+    **dict.fromkeys(("tool_calls", "function_call"), "tool"),
+}
+_MIN_SYSTEM_PROMPT_LENGTH = 32  # A shorter one has no fingerprint, and can be part of a word.
 _JSON_STRING = r'"(?:[^"\\]|\\.)*+"?'
 _JSON_ROLE = r'"(?:role|from)"\s*:\s*"(?:system|developer)"'
 _JSON_CONTENT = rf'"(?:content|value)"\s*:\s*{_JSON_STRING}'
@@ -66,24 +72,46 @@ def parse_conversation(record: Mapping[str, Any]) -> list[Message] | None:
     return messages
 
 
-def list_record_texts(record: Mapping[str, Any]) -> list[str]:
-    """Return the strings of a record in any schema, without its system prompt."""
-    texts, pending = [], list[Any]([record])
-    while pending:
-        if isinstance(value := pending.pop(), str):
-            texts.append(value)
-        elif isinstance(value, list):
-            pending += reversed(value)
-        elif isinstance(value, Mapping):
-            role = get_first_value(fields := normalize_record(value), "role", "from")
-            if _ROLES.get(str(role).lower()) != "system":
-                pending.append([item for key, item in fields.items() if key not in _SYSTEM_KEYS])
+def list_record_texts(record: Any) -> list[str]:
+    """Return the strings of a record in any schema, without its system prompt.
+
+    Another field, such as a formatted `text`, can repeat that prompt.
+    """
+    strings = _list_strings(record)
+    texts = [text for role, text in strings if role != "system"]
+    for role, text in strings:
+        if role == "system" and len(prompt := text.strip()) >= _MIN_SYSTEM_PROMPT_LENGTH:
+            texts = [item.replace(prompt, "") for item in texts]
     return texts
 
 
+def find_longest_reply(record: Any) -> str:
+    """`record` can have any schema."""
+    replies = (text for role, text in _list_strings(record) if role == "assistant")
+    return max(replies, key=len, default="")
+
+
+def _list_strings(record: Any) -> list[tuple[str | None, str]]:
+    """Return each string of `record` after the role of its message, if that is known."""
+    strings, pending = [], list[tuple[str | None, Any]]([(None, record)])
+    while pending:
+        role, value = pending.pop()
+        if isinstance(value, str):
+            strings.append((role, value))
+        elif isinstance(value, list):
+            pending += ((role, item) for item in reversed(value))
+        elif isinstance(value, Mapping):
+            name = get_first_value(fields := normalize_record(value), "role", "from")
+            role = role or _ROLES.get(str(name).lower())
+            for key, item in reversed(fields.items()):
+                key_role = "system" if role == "system" else _ROLES_BY_KEY.get(key, role)
+                pending.append((key_role, item))
+    return strings
+
+
 def remove_system_prompts(content: bytes) -> bytes:
-    """`content` is JSON that cannot be parsed, in an encoding that extends ASCII or in UTF-16."""
-    return _JSON_SYSTEM_PROMPT.sub(b"", content.replace(b"\0", b""))
+    """`content` is JSON that cannot be parsed, in an encoding that extends ASCII."""
+    return _JSON_SYSTEM_PROMPT.sub(b"", content)
 
 
 def parse_content(content: Any, keeps_indentation: bool = False) -> str:

@@ -2,6 +2,7 @@
 
 import itertools
 import re
+import unicodedata
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
@@ -9,17 +10,17 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-from msgspec.structs import replace
 
 from mirelay.tasks.chat.conversations import (
     Message,
+    find_longest_reply,
     format_conversation,
     list_record_texts,
     parse_content,
     parse_conversation,
     remove_system_prompts,
 )
-from mirelay.tasks.data.selection import Exclusion, compute_content_id, get_active_review
+from mirelay.tasks.data.selection import compute_content_id, get_active_review
 from mirelay.tasks.photos.decoding import SkipReason
 from mirelay.tasks.pretrained.extras import require_extras
 from mirelay.tasks.sequences.examples import (
@@ -35,6 +36,7 @@ from mirelay.tasks.sequences.examples import (
 from mirelay.tasks.sequences.options import CHAT_SUFFIXES, ChatOptions
 from mirelay.tasks.sequences.processor import read_chat_template
 from mirelay.tasks.text.edited_copies import compute_fingerprints, has_excluded_text
+from mirelay.tasks.text.excluded_files import compute_file_fingerprints, read_excluded_text
 from mirelay.tasks.text.files import MAX_TEXT_BYTES
 from mirelay.tasks.text.formats import TextFormat, is_format_at_least, use_text_format
 from mirelay.tasks.text.personal_data import (
@@ -46,6 +48,9 @@ from mirelay.tasks.text.personal_data import (
 
 _TEXT_EXAMPLE_LENGTH = 128  # The 100 examples of a turn then need about 10,000 words.
 _MAX_KEPT_CONVERSATION_COUNT = 64
+_JSON_START_BYTES = 4096
+# A longer plain text stores only fingerprints, since a growing log is read again during a turn.
+_MAX_TOKENIZED_EXCLUSION_BYTES = 1 << 16
 # In characters: of a user's messages, and of all. A greeting and its reply are shorter.
 _MIN_IDENTIFYING_PROMPT_LENGTH, _MIN_IDENTIFYING_LENGTH = 32, 256
 _MAX_BRANCH_COUNT = 16  # An opening with more different next exchanges is a saved prompt.
@@ -69,14 +74,21 @@ class ChatReader(ExampleReader):
         self._branches = defaultdict[bytes, set[bytes]](set)
         self._saved_prompt_ids: set[bytes] = set()
 
-    def read_contents(self, path: Path) -> Exclusion:
-        """A file that cannot be decoded or parsed can still have usable copies."""
-        contents = super().read_contents(path)
-        if self.fingerprints or path.suffix.lower() not in self.suffixes:
-            return contents
-        with path.open("rb") as file:
-            content = remove_system_prompts(file.read(MAX_TEXT_BYTES))
-        return replace(contents, fingerprints=compute_fingerprints([content]))
+    def _read_excluded_file(self, path: Path) -> None:
+        """What cannot be decoded or parsed, or has another format, can still have usable copies."""
+        if not (content := read_excluded_text(path, self.suffixes)):
+            return
+        is_json = has_json_records(path, content[:_JSON_START_BYTES].decode(errors="replace"))
+        max_bytes = MAX_TEXT_BYTES if is_json else _MAX_TOKENIZED_EXCLUSION_BYTES
+        if (is_json or path.suffix.lower() in self.suffixes) and len(content) < max_bytes:
+            with self._skip_if_unusable(path):
+                text = content.decode().replace("\r\n", "\n").replace("\r", "\n")
+                content = self._add_file(path, text).encode()
+        if content and (is_json or not self.fingerprints):
+            content = remove_system_prompts(content) if is_json else content
+            with suppress(UnicodeError):  # As in `parse_content`.
+                content = unicodedata.normalize("NFC", content.decode()).encode()
+            self.fingerprints[b"", 0] = compute_file_fingerprints(content, is_json)
 
     def _read_files(self, paths: list[Path]) -> None:
         skipped_count = len(self.skipped_items)
@@ -92,15 +104,30 @@ class ChatReader(ExampleReader):
     def _read_each_file(self, paths: list[Path]) -> None:
         for path in paths:
             with self._skip_if_unusable(path):
-                if not has_json_records(path, text := read_text(path)):
-                    self._add_text(parse_content(text))
-                    continue
-                for line_number, record in iterate_json_records(text):
-                    with self._skip_if_unusable(path, line_number):
-                        self._add_record(normalize_record(record))
+                self._add_file(path, read_text(path))
 
-    def _add_record(self, record: Mapping[str, Any]) -> None:
+    def _add_file(self, path: Path, text: str) -> str:
+        """Return the lines of JSON that cannot be parsed, such as a truncated record."""
+        if not has_json_records(path, text):
+            self._add_text(parse_content(text))
+            return ""
+        invalid_numbers = set()
+        for line_number, record in iterate_json_records(text):
+            if record is None:
+                invalid_numbers.add(line_number)
+            elif self._stored_keys is not None:
+                key = compute_content_id(b"record", ascii(list_record_texts(record)).encode())
+                if key in self._stored_keys:
+                    continue
+                self._record_keys.add(key)
+            with self._skip_if_unusable(path, line_number):
+                self._add_record(record)
+        lines = enumerate(text.split("\n") if invalid_numbers else (), 1)
+        return "\n".join(line for number, line in lines if number in invalid_numbers)
+
+    def _add_record(self, record: Any) -> None:
         try:
+            record = normalize_record(record)
             if (messages := parse_conversation(record)) is not None:
                 self._add_conversation(messages, record)
             elif "text" in record:
@@ -112,7 +139,8 @@ class ChatReader(ExampleReader):
                 )
         except UnusableError:
             if self.collects_fingerprints and self._get_location() not in self.fingerprints:
-                self._store_fingerprints(list_record_texts(record))  # It can have usable copies.
+                # It can have usable copies.
+                self._store_fingerprints(list_record_texts(record), find_longest_reply(record))
             raise
 
     def _add_conversation(self, messages: Sequence[Message], record: Mapping[str, Any]) -> None:

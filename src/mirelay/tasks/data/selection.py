@@ -34,7 +34,7 @@ class Exclusion(msgspec.Struct, frozen=True):
     path: bytes
     ids: frozenset[bytes]  # Of its content, which stays excluded under any other path.
     signatures: frozenset[bytes] = frozenset()  # They match re-encoded photos and recordings.
-    file_keys: frozenset[bytes] = frozenset()  # Of the files whose content is already recorded.
+    file_keys: frozenset[bytes] = frozenset()  # Of the files and records that are already stored.
     fingerprints: bytes = b""  # Of its text, from `compute_fingerprints`.
 
     def add_contents(self, *others: "Exclusion") -> "Exclusion":
@@ -231,20 +231,25 @@ def get_parent_path(path: bytes) -> bytes:
 
 def matches_any_pattern(path: bytes, patterns: frozenset[bytes]) -> bool:
     """A pattern matches the end of `path` or of an ancestor. With a leading `./`, all of it."""
-    globs = [f"*/{_normalize_path(item)}".replace("*/./", "/") for item in patterns]
-    while path and patterns:
-        text = "/" + _normalize_path(path)
-        if _is_named(path, patterns) or any(fnmatch.fnmatchcase(text, glob) for glob in globs):
-            return True
-        path = get_parent_path(path)
-    return False
+    return bool(patterns) and any(matches_end(item, patterns) for item in iterate_ancestors(path))
+
+
+def matches_end(path: bytes, patterns: frozenset[bytes]) -> bool:
+    """Like `matches_any_pattern`, without the ancestors of `path`."""
+    text, (endings, globs) = "/" + _normalize_path(path), _prepare_patterns(patterns)
+    return f"/.{text}".endswith(endings) or any(fnmatch.fnmatchcase(text, glob) for glob in globs)
+
+
+@functools.lru_cache(maxsize=256)
+def _prepare_patterns(patterns: frozenset[bytes]) -> tuple[tuple[str, ...], list[str]]:
+    """Return the patterns as literal endings of a path, and as globs for a whole path."""
+    endings = tuple("/" + _normalize_path(item) for item in patterns)
+    return endings, [f"*{item}".replace("*/./", "/") for item in endings]
 
 
 def _is_named(path: bytes, patterns: frozenset[bytes]) -> bool:
     """Return whether a pattern matches `path` itself without wildcards."""
-    return any(
-        f"/./{_normalize_path(path)}".endswith("/" + _normalize_path(item)) for item in patterns
-    )
+    return f"/./{_normalize_path(path)}".endswith(_prepare_patterns(patterns)[0])
 
 
 @functools.lru_cache(maxsize=256)

@@ -74,6 +74,9 @@ class ExampleReader(ABC):
         self.fingerprints: dict[tuple[bytes, int], bytes] = {}
         self.collects_fingerprints = False  # Only an exclusion needs them.
         self._locations_by_id: dict[bytes, set[tuple[bytes, int]]] = {}  # Only the requested ids.
+        # Of the records that an exclusion has already stored, and of the others in its file.
+        self._stored_keys: frozenset[bytes] | None = None
+        self._record_keys: set[bytes] = set()
         self._byte_count, self._root, self._location = 0, Path(), (Path(), 0)
         self._tokenizer = load_tokenizer(processor_file)
         self._special_token_pattern = compile_special_tokens(self._tokenizer)
@@ -97,15 +100,20 @@ class ExampleReader(ABC):
             self._skip_item(paths.pop(), reason)
         self._read_files(paths)
 
-    def read_contents(self, path: Path) -> Exclusion:
-        """Return what excludes the content of one file. This discards all examples."""
+    def read_contents(self, path: Path, stored_keys: frozenset[bytes] = frozenset()) -> Exclusion:
+        """Return what excludes the content of one file. This discards all examples.
+
+        `stored_keys` has the `file_keys` of earlier results, whose records are omitted.
+        """
+        self._stored_keys, self._record_keys = stored_keys, set()
         self._root, self._byte_count, self.collects_fingerprints = path.parent, 0, True
         self.examples.clear()
         self.content_ids.clear()
         self.fingerprints.clear()
-        self._read_files([path] if path.suffix.lower() in self.suffixes else [])
+        self._read_excluded_file(path)
         ids = frozenset[bytes]().union(*self.content_ids.values())
-        return Exclusion(b"", ids, fingerprints=b"".join(self.fingerprints.values()))
+        keys, fingerprints = frozenset(self._record_keys), b"".join(self.fingerprints.values())
+        return Exclusion(b"", ids, file_keys=keys, fingerprints=fingerprints)
 
     def read_fingerprints(self, path: Path, ids: Iterable[bytes]) -> dict[bytes, bytes]:
         """For each of `ids`, return the fingerprints of the records in `path` that it excludes."""
@@ -132,6 +140,9 @@ class ExampleReader(ABC):
 
     @abstractmethod
     def _read_files(self, paths: list[Path]) -> None: ...
+
+    def _read_excluded_file(self, path: Path) -> None:
+        self._read_files([path])
 
     def _skip_item(self, path: Path, reason: str, line_number: int = 0) -> None:
         location = f"{path.relative_to(self._root)}" + (f":{line_number}" if line_number else "")

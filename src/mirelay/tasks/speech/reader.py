@@ -13,7 +13,12 @@ from mirelay.tasks.data.selection import Exclusion, compute_content_id, get_acti
 from mirelay.tasks.photos.decoding import SkipReason
 from mirelay.tasks.pretrained.extras import require_extras
 from mirelay.tasks.sequences.examples import Example, ExampleReader, UnusableError, read_text
-from mirelay.tasks.sequences.options import AUDIO_SUFFIXES, SEQUENCE_SUFFIXES, SpeechOptions
+from mirelay.tasks.sequences.options import (
+    AUDIO_SUFFIXES,
+    SEQUENCE_SUFFIXES,
+    TRANSCRIPT_SUFFIXES,
+    SpeechOptions,
+)
 from mirelay.tasks.sequences.recordings import (
     LOOSE_DISTANCE,
     RecordingComparison,
@@ -45,9 +50,9 @@ class SpeechReader(ExampleReader):
             raise TaskError(f"{path} is a file; expected a directory of recordings and transcripts")
         super().read_path(path.absolute())
 
-    def read_contents(self, path: Path) -> Exclusion:
+    def read_contents(self, path: Path, stored_keys: frozenset[bytes] = frozenset()) -> Exclusion:
         """A recording's transcript may be anywhere, so it is no part of the result."""
-        if path.suffix.lower() in AUDIO_SUFFIXES:
+        if path.suffix.lower() not in TRANSCRIPT_SUFFIXES:
             with suppress(UnusableError):
                 samples = decode_audio(path, self._options.max_seconds)
                 return Exclusion(

@@ -2,22 +2,35 @@
 
 An item repeats excluded text if that covers half of it, or half of any `_RANGE_LENGTH` consecutive
 letters in it, or if it contains a whole excluded item. No other item of DATA affects the result.
-Lengths count the bytes that `normalize_passage` keeps.
+Lengths count the bytes that `_index_letters` keeps.
 """
 
-from collections.abc import Iterable
+import codecs
+import itertools
+import re
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
 
 import numpy as np
 from numpy.typing import NDArray
 
-from mirelay.tasks.data.selection import get_active_review
+from mirelay.tasks.data.selection import compute_content_id, get_active_review
 from mirelay.tasks.task import Indices
-from mirelay.tasks.text.passages import PassageIndex, normalize_passage
+from mirelay.tasks.text.passages import PassageIndex
 
 # The windows of an excluded item cover each excerpt, except for up to 15 letters at each end.
 _WINDOW_LENGTH, _WINDOW_STRIDE = 32, 16
 _RANGE_LENGTH = 1500
 _MIN_QUOTATION_LENGTH = 60  # A shorter item can recur in other text by chance.
+# In UTF-8: the no-break space, the soft hyphen, guillemets, U+2000 to U+202F, and U+3000.
+_TYPOGRAPHIC_CHARACTER = re.compile(rb"\xc2[\xa0\xab\xad\xbb]|\xe2\x80[\x80-\xaf]|\xe3\x80\x80")
+_CODE_PAGES = (
+    *(f"cp{number}" for number in (*range(1250, 1258), 866, 874, 932, 949, 950)),
+    *("gb18030", "euc_jp", "iso8859_2", "iso8859_15", "koi8_u", "mac_roman"),
+)
+_CODE_PAGE_MARKS = np.frombuffer(
+    b"".join(compute_content_id(b"code page", name.encode()) for name in _CODE_PAGES), "<u8"
+)
 
 
 def compute_fingerprints(parts: Iterable[bytes], reply: bytes = b"") -> bytes:
@@ -25,21 +38,64 @@ def compute_fingerprints(parts: Iterable[bytes], reply: bytes = b"") -> bytes:
 
     `reply` counts as a whole item too, because an export puts labels between the messages.
     """
-    index = PassageIndex(parts, _WINDOW_LENGTH)
+    index = _index_letters(parts)
     hashes = index.compute_strided_hashes(_WINDOW_STRIDE)
     if _MIN_QUOTATION_LENGTH <= index.text_length <= _RANGE_LENGTH:
         # These identify a quotation of the whole item: its first window, and its span.
         span = _hash_spans(hashes[:1], hashes[-1:], np.array([index.window_count - 1]))
         hashes = np.concatenate([hashes, ~hashes[:1], span])
-    is_quotable = _MIN_QUOTATION_LENGTH <= len(normalize_passage(reply)) <= _RANGE_LENGTH
+    is_quotable = (
+        reply and _MIN_QUOTATION_LENGTH <= _index_letters([reply]).text_length <= _RANGE_LENGTH
+    )
     return hashes.astype("<u8").tobytes() + (compute_fingerprints([reply]) if is_quotable else b"")
+
+
+def _index_letters(parts: Iterable[bytes]) -> PassageIndex:
+    """Editors replace ASCII spaces, quotes and dashes with typographic ones, so neither counts."""
+    return PassageIndex((_TYPOGRAPHIC_CHARACTER.sub(b"", part) for part in parts), _WINDOW_LENGTH)
+
+
+def mark_code_pages(content: bytes) -> bytes:
+    """Return a fingerprint for each code page that `content` can be in, unless it is UTF-8.
+
+    No code page is guessed. Instead, `has_excluded_text` converts each item to all of these.
+    """
+    if _can_decode(content, "utf-8"):
+        return b""
+    return _CODE_PAGE_MARKS[[_can_decode(content, name) for name in _CODE_PAGES]].tobytes()
+
+
+def _can_decode(content: bytes, encoding: str) -> bool:
+    """The last character may be truncated."""
+    with suppress(UnicodeError):
+        codecs.getincrementaldecoder(encoding)().decode(content)
+        return True
+    return False
 
 
 def has_excluded_text(content: bytes) -> bool:
     """Compare `content` with the active exclusions."""
     if not get_active_review().excluded_fingerprints:
         return False
-    index, stop = PassageIndex([content], _WINDOW_LENGTH), 0
+    return any(map(_has_excluded_bytes, _iterate_encodings(content)))
+
+
+def _iterate_encodings(content: bytes) -> Iterator[bytes]:
+    """Yield `content`, and its distinct conversions to the code pages of the excluded files."""
+    yield content
+    if content.isascii() or not (is_marked := _is_excluded(_CODE_PAGE_MARKS)).any():
+        return
+    text, hashes = content.decode("utf-8-sig", "ignore"), set[int]()
+    for name in itertools.compress(_CODE_PAGES, is_marked):
+        encodable = text.encode(name, "ignore")
+        if not encodable.isascii() and hash(encodable) not in hashes:
+            hashes.add(hash(encodable))
+            # A character that the code page lacks must still count towards the length.
+            yield text.encode(name, "xmlcharrefreplace")
+
+
+def _has_excluded_bytes(content: bytes) -> bool:
+    index, stop = _index_letters([content]), 0
     starts, hashes = np.zeros(0, np.int64), np.zeros(0, np.uint64)  # Of the matching windows.
     for chunk in index.iterate_window_hashes():
         offsets, is_near = np.flatnonzero(_is_excluded(chunk)), starts > stop - _RANGE_LENGTH
