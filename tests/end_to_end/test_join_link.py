@@ -2,6 +2,8 @@
 
 import json
 
+import pytest
+
 from mirelay.contributor.joining import join_by_link
 from mirelay.contributor.state import StateDirectory
 from mirelay.operator.administration import Operator
@@ -78,6 +80,22 @@ async def test_link_gives_one_deposit_after_it_is_changed(tmp_path):
         status = await join_by_link(StateDirectory(tmp_path / "b"), link, None)
         assert status.account.sponsored_balance == 800
         assert (await network.client.get_network_page()).sponsored_deposit_count == 0
+
+
+@pytest.mark.parametrize(
+    "command", [("activate-rules",), ("link", "--install-source", "https://example.org/a.whl")]
+)
+async def test_command_renews_a_link_with_an_earlier_deposit(tmp_path, command):
+    """F2234: release 0.4.0 leaves such a link, and so does a `set` during `link --sponsor`."""
+    async with run_network(tmp_path, has_validator=False) as network:
+        deposit = (await network.operator.fetch_parameters()).deposit
+        sponsorship = network.operator.create_sponsorship(deposit // 2, 2, 60)
+        await network.operator.set_enrollment(Enrollment(sponsorship=sponsorship))
+        await run_json("network", *command, "--directory", network.operator.directory)
+        async with network.operator.connect() as client:
+            link = decode_link((await client.get_network_page()).link)
+        status = await join_by_link(StateDirectory(tmp_path / "a"), link, None)
+        assert status.account.sponsored_balance == deposit
 
 
 async def test_other_interval_keeps_the_operators_longer_slot(tmp_path):

@@ -46,7 +46,7 @@ def test_command_that_fails_after_its_commit_names_the_entry(tmp_path, monkeypat
     async def fail_renewal(operator):
         raise NetworkUnavailableError("No majority answered.")
 
-    monkeypatch.setattr(administration.Operator, "_renew_sponsorship", fail_renewal)
+    monkeypatch.setattr(administration.Operator, "renew_sponsorship", fail_renewal)
     with run_replicas(tmp_path, 1, {}) as cluster:
         asyncio.run(cluster.wait_until_serving())
         options = "--directory", cluster.layout.directory

@@ -343,6 +343,19 @@ def test_pool_is_not_paid_out_twice(driver):
     assert driver.payment_system.paid_totals.total() <= MAX_REWARD
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F2233: no row names its turns")
+def test_new_turn_is_paid_after_a_restore_has_lost_a_paid_one(driver):
+    driver.send(OPERATOR, commands.FundPool(2 * MAX_REWARD))
+    for _ in range(2):
+        driver.roll_back_ledger(2)
+        driver.redeem_voucher(FIRST, DEPOSIT, is_sponsored=True)
+        driver.report_audit(driver.complete_turn(FIRST))
+        driver.advance_time(WINDOW_MS)
+        driver.withdraw_credits(FIRST, MAX_REWARD)
+        driver.pay_batch()
+    assert driver.payment_system.paid_totals.total() == 2 * MAX_REWARD
+
+
 def test_redeemer_of_a_smaller_replacement_bears_only_its_amount(driver):
     serial = commands.VOUCHER_DECODER.decode(lose_paid_voucher(driver, 5000).voucher.payload).serial
     voucher = commands.Voucher(1000, serial=serial)

@@ -1,12 +1,14 @@
 """F1923: the reference turn shows the harm of the learning rate, and not that of memorizing."""
 
 import math
+from functools import partial
 from unittest.mock import Mock
 
 from msgspec.structs import replace
 
 from mirelay.validation.reference_turns import train_reference_turn
 from tests.validation.offline_chain import ClusterDataset
+from tests.validation.test_stalled_gate import RECIPE, get_gate
 
 
 def measure_harm(chain, secret_data, step_count, max_norm=math.inf, **settings):
@@ -42,3 +44,25 @@ def test_failure_after_step_count_makes_the_turn_incomplete(chain):
     assert train_reference_turn(*arguments, is_longest=True).is_complete
     on_step = Mock(side_effect=[None] * 4 + [OSError])
     assert not train_reference_turn(*arguments, on_step, is_longest=True).is_complete
+
+
+def test_unreadable_example_is_omitted(chain):
+    """F2231."""
+
+    class DamagedDataset(ClusterDataset):
+        def load_batch(self, indices):
+            if 7 in indices:
+                raise ValueError("malformed line")
+            return super().load_batch(indices)
+
+    assert measure_harm(chain, DamagedDataset(2, 1024), 64, learning_rate=2.0) > 1
+
+
+def test_upper_bound_covers_the_gate_of_a_larger_dataset():
+    """F2232: `rotate-secret` can follow the gate."""
+    options = {"step_count": 50, "max_step_count": 1000, "bits_per_parameter": 0.3}
+    limits, reference = get_gate(1, 65_536).measure_terms(**options)
+    gate = get_gate(1, 1024)
+    arguments = gate.runner, RECIPE, limits, gate.metric, gate.secret_data, gate.parent, 0
+    train = partial(train_reference_turn, *arguments, is_longest=True)
+    assert train().harm < reference.harm / 2 < train(is_upper_bound=True).harm

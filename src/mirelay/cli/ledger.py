@@ -51,7 +51,10 @@ def export_entries(
 @json_option
 def accept_restored_ledger(directory: StateDirectory, as_json: bool) -> None:
     """Continue on a ledger that has lost entries which this directory saw."""
-    advice = "`mirelay status` shows the balance and the turns that remain."
+    advice = (
+        "`mirelay status` shows the balance and the turns that remain. What you were paid for lost "
+        "entries is deducted from your next withdrawals."
+    )
     print_restore(run_command(accept_restore(directory)), as_json, advice)
 
 

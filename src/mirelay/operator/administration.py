@@ -64,6 +64,7 @@ from mirelay.protocol.commands import (
 )
 from mirelay.protocol.config_files import ConfigError, check_keys, load_config
 from mirelay.protocol.enrollment import Enrollment, Sponsorship
+from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Member, Parameters, RecipeRecord, Role
 from mirelay.protocol.records import Archive, Receipt
 from mirelay.protocol.rules_versions import (
@@ -283,7 +284,7 @@ class Operator:
                 slot_ms = max(slot_ms, previous.slot_ms)  # The operator or `init` chose it.
             parameters = msgspec.structs.replace(parameters, slot_ms=slot_ms)
         if parameters == previous:
-            await self._renew_sponsorship()  # An interrupted command may have omitted it.
+            await self.renew_sponsorship()  # An interrupted command may have omitted it.
             return Change(revision, previous, parameters, None)
         check_parameter_rules(parameters)
         check_upload_size(parameters, self.config.turn_bytes)
@@ -299,11 +300,11 @@ class Operator:
             check_minimum_turn(parameters, load_minimum_turn_ms(self.directory))
         request = ChangeParameters(revision + 1, parameters, explanation)
         receipt = await self._submit_request(request)
-        await self._renew_sponsorship()
+        await self.renew_sponsorship()
         warnings = (_DEPOSIT_WARNING,) if parameters.deposit > previous.deposit else ()
         return Change(request.revision, previous, parameters, receipt, warnings)
 
-    async def _renew_sponsorship(self) -> None:
+    async def renew_sponsorship(self) -> None:
         """The public voucher has a fixed amount, which must be one deposit."""
         async with self.connect() as client:
             page, deposit = await client.get_network_page(), (await client.get_parameters()).deposit
@@ -315,7 +316,12 @@ class Operator:
             token = VoucherToken.create(self.key, self.invite.network_id, voucher)
             offer = msgspec.structs.replace(offer, voucher=token.voucher)
             enrollment = msgspec.structs.replace(page.enrollment, sponsorship=offer)
-            await self.set_enrollment(enrollment, page.enrollment_revision)
+            try:
+                await self.set_enrollment(enrollment, page.enrollment_revision)
+            except RequestError as error:
+                if error.code is not ErrorCode.STATE_CONFLICT:
+                    raise
+            await self.renew_sponsorship()  # A concurrent command may have changed either.
 
     async def change_recipe(
         self,

@@ -8,7 +8,7 @@ import numpy as np
 
 from mirelay.protocol.types import T
 from mirelay.tasks.data.subsets import create_subset
-from mirelay.tasks.task import Dataset
+from mirelay.tasks.task import Dataset, Indices
 from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.secret_sample import evaluate_parts, select_evaluation_indices
 from mirelay.weights.model_weights import Weights
@@ -31,8 +31,33 @@ def run_without_raising_examples(
     except Exception:  # A custom task can raise any type.
         indices = select_evaluation_indices(secret_data)
         for weights in versions:
-            parts = evaluate_parts(partial(runner.compute_losses, weights, secret_data), indices)
-            indices = np.concatenate([part for part, losses in parts if losses is not None])
+            indices = _remove_raising_indices(runner, secret_data, weights, indices)
         if len(indices) == len(secret_data):
             raise
     return function(create_subset(secret_data, indices))
+
+
+def run_without_raising_indices(
+    runner: ModelRunner,
+    secret_data: Dataset,
+    weights: Weights,
+    indices: Indices,
+    function: Callable[[Indices], T],
+) -> T:
+    """Return `function(indices)`. After an error, omit those on which `weights` raise."""
+    try:
+        return function(indices)
+    except CancelledError:
+        raise
+    except Exception:  # A custom task can raise any type.
+        remaining = _remove_raising_indices(runner, secret_data, weights, indices)
+        if len(remaining) == len(indices):
+            raise
+    return function(remaining)
+
+
+def _remove_raising_indices(
+    runner: ModelRunner, secret_data: Dataset, weights: Weights, indices: Indices
+) -> Indices:
+    parts = evaluate_parts(partial(runner.compute_losses, weights, secret_data), indices)
+    return np.concatenate([part for part, losses in parts if losses is not None])

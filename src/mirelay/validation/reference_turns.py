@@ -16,6 +16,7 @@ from mirelay.tasks.training.recipe_training import run_recipe_step, start_recipe
 from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.public_checks import measure_delta, shrink_child
 from mirelay.validation.public_limits import GateLimits
+from mirelay.validation.raising_examples import run_without_raising_indices
 from mirelay.validation.references import find_output_layer
 from mirelay.validation.secret_sample import SecretSample
 from mirelay.weights.model_weights import FloatArray, Weights
@@ -85,20 +86,24 @@ def train_reference_turn(
     on_step: Callable[[], None] = lambda: None,
     *,
     is_longest: bool = False,
+    is_upper_bound: bool = False,
 ) -> ReferenceTurn | None:
     """Train `step_count` steps with fixed seeds. `is_longest` adds those that repeat no example.
 
+    `is_upper_bound` adds the others too, so that it covers a gate that had a larger dataset.
     Return None if one of the first `step_count` steps fails on `parent`.
     """
     order = np.random.default_rng(0).permutation(len(secret_data))
-    held_out, indices = np.split(order, [_HELD_OUT_COUNT])
+    held_out, pool = np.split(order, [_HELD_OUT_COUNT])
     # Beyond one epoch it memorizes, and the codec's error of that large delta harms any example.
     max_count = limits.max_step_count if is_longest else limits.step_count
-    encoded_count = min(max_count, len(indices) // recipe.batch_size)
+    encoded_count = max_count if is_upper_bound else min(max_count, len(pool) // recipe.batch_size)
     powers = (1 << exponent for exponent in range(_FIRST_EXPONENT, encoded_count.bit_length()))
-    indices = indices[: max_count * recipe.batch_size]
-    delta, max_harm, is_complete = None, 0.0, True
-    try:
+    step_counts = sorted({*powers, limits.step_count, encoded_count} - {0})
+    delta, max_harm = None, 0.0
+
+    def train_examples(indices: Indices) -> None:
+        nonlocal delta, max_harm
         samples = [
             SecretSample(runner, secret_data, parent, part, 0)
             for part in (held_out, indices[:_HELD_OUT_COUNT])
@@ -106,7 +111,7 @@ def train_reference_turn(
         with start_recipe_session(
             runner, recipe, parent, secret_data, indices, seed=0, metric=metric
         ) as session:
-            for step_count in sorted({*powers, limits.step_count, encoded_count} - {0}):
+            for step_count in step_counts:
                 while session.step_count < step_count:
                     on_step()
                     run_recipe_step(session, recipe, parent_version)
@@ -119,12 +124,16 @@ def train_reference_turn(
                 max_harm = max(max_harm, harm)
                 if step_count == limits.step_count:
                     delta = trained.parameters - parent.parameters
+
+    indices = pool[: max_count * recipe.batch_size]
+    try:
+        run_without_raising_indices(runner, secret_data, parent, indices, train_examples)
     except CancelledError:
         raise
     except Exception:  # A custom task can raise any type.
         _logger.exception("The reference turn on version %d failed.", parent_version)
-        is_complete = False
-    return None if delta is None else ReferenceTurn(delta, max_harm, is_complete)
+        return None if delta is None else ReferenceTurn(delta, max_harm, is_complete=False)
+    return None if delta is None else ReferenceTurn(delta, max_harm)
 
 
 def _encode_child(limits: GateLimits, metric: Metric, parent: Weights, trained: Weights) -> Weights:

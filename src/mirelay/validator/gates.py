@@ -124,7 +124,9 @@ class GateRunner:
             is_longest = refusal_count >= _LONGEST_REFERENCE_REFUSAL_COUNT
             key = turn.parent_hash, worker.secret_data_hash, *revisions, is_longest
             if key not in self._references:
-                reference = terms.train_reference_turn(worker, version, parent, is_longest)
+                reference = terms.train_reference_turn(
+                    worker, version, parent, is_longest=is_longest
+                )
                 self._references = {key: reference}
             return self._references[key]
 

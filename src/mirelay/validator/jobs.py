@@ -143,9 +143,8 @@ class JobRunner:
         self, job: Job, terms: Terms, limits: GateLimits, versions: tuple[Weights, Weights]
     ) -> tuple[bool, Reason]:
         worker, turn = self.worker, job.turn
-        get_reference = cache(
-            partial(terms.train_reference_turn, worker, turn.parent_version, versions[0])
-        )
+        train = partial(terms.train_reference_turn, worker, turn.parent_version, versions[0])
+        get_reference = cache(partial(train, is_longest=True, is_upper_bound=True))
         delta = await worker.run_function(measure_delta, terms.metric, *versions)
         await worker.run_function(worker.seed_checker, job.kind.value, turn.turn_id)
         finding = await worker.run_function(

@@ -1,6 +1,7 @@
 """The recipe, the steering record and the metric under which a turn is judged."""
 
 import asyncio
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -40,15 +41,13 @@ class Terms(NamedTuple):
         return recipe, adapt_limits(limits, recipe, parent_version)
 
     def train_reference_turn(
-        self, worker: Worker, parent_version: int, parent: Weights, is_longest: bool = True
+        self, worker: Worker, parent_version: int, parent: Weights, **options: bool
     ) -> ReferenceTurn | None:
         """Call it in the thread of `worker`."""
         runner = worker.runner
         recipe, limits = self.load_settings(runner.task, parent_version)
-        arguments = runner, recipe, limits, self.metric, worker.secret_data
-        return train_reference_turn(
-            *arguments, parent, parent_version, runner.start_step, is_longest=is_longest
-        )
+        train = partial(train_reference_turn, runner, recipe, limits, self.metric)
+        return train(worker.secret_data, parent, parent_version, runner.start_step, **options)
 
 
 class TermsReader:

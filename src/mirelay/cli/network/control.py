@@ -70,6 +70,7 @@ async def activate_rules(operator: Operator, exempt_members: tuple[str, ...]) ->
     if status.rules_version != MAX_RULES_VERSION:
         receipt = await operator.activate_rules(exempt_members)
         output = describe_receipt(f"Activated rules version {MAX_RULES_VERSION}", receipt)
+    await operator.renew_sponsorship()  # Earlier releases did not after a change of the deposit.
     result, lines = output
     if load_minimum_turn_ms(operator.directory):  # `init` has measured the timeout.
         return output
@@ -156,7 +157,10 @@ async def revert_version(operator: Operator, version: int, explanation: str) -> 
 @json_option
 def accept_restore(directory: Path, as_json: bool) -> None:
     """Continue on a ledger that has lost entries."""
-    advice = "Repeat the lost fundings, parameter changes, exclusions, rotations and replacements."
+    advice = (
+        "Before you start the validators, repeat every lost `network` and `mirror` command, such "
+        "as close, revert, undo, exclude, link, fund, set, rotate-secret and replace."
+    )
     operator = Operator.load(directory)
     print_restore(run_command(operator.accept_restore()), as_json, advice)
 

@@ -66,6 +66,7 @@ async def publish_link(
         try:
             if max_count is not None or enrollment != page.enrollment:
                 await operator.set_enrollment(enrollment, page.enrollment_revision)
+                await operator.renew_sponsorship()  # A concurrent `set` may have missed it.
             break
         except RequestError as error:
             if error.code is not ErrorCode.STATE_CONFLICT:

@@ -209,7 +209,9 @@ def find_ledger_stop(replicas: list[ReplicaHealth]) -> LedgerStop | None:
         remedy = (
             "A replica that lacks blobs does not vote until a peer has supplied them. If no peer "
             "has one, copy it from a backup or the archive into data/store/blobs/. If its turn has "
-            "no verdict, one start with --accept-data-loss --keep-keys voids the turn instead."
+            "no verdict, one start with --accept-data-loss --keep-keys voids the turn instead. "
+            "Otherwise, in a recovery from a backup, stop each replica that lacks the blob, move "
+            "its data/ aside, and start it, which loses the entries after the backup."
         )
     elif voter_count < majority_count and len(statuses) < len(replicas):
         remedy = (
