@@ -1,4 +1,4 @@
-# F2194: labelled passwords were trained on in eight more layouts (partly fixed)
+# F2194: labelled passwords were trained on in eight more layouts
 
 **Found by** an independent, model-run test of the fix of F2154.
 
@@ -10,8 +10,10 @@
 
 **Cost.** Of 18,962 distinct paragraphs with `pass` or `pwd` in the installed packages, this pattern matches the same 10 as before.
 
-**Still open.** A value in brackets before more text, which looks like a placeholder, and one after a tag of over 80 characters. No fix was tried.
+**Second fix.** A later test also missed a value in brackets, and one after a tag of over 80 characters, an HTML heading or `mysql -p`.
+Brackets count if they enclose one word that is no placeholder. The text is searched again without long attributes. `-p` counts after `mysql`, `mariadb`, `sshpass`, MongoDB's tools, and `docker login` or `podman login`.
 
-**Tests.** `tests/tasks/test_password_layouts.py`. `test_password_is_found_in_brackets_and_after_a_long_tag` is expected to fail.
+**Cost of the second fix**, together with [F2215](F2215-password-headings-and-types.md). Of 66,457 distinct paragraphs of installed code and manuals with a label or such a command, 320 are skipped instead of 319. The new one has an example password.
+The search for wrapped credentials takes 15 s on them instead of 11. With 28 repeated separators and labels, its time stays linear, and at most 1.5 s for 80 kB.
 
-A later independent, model-run test also missed `<h2>Password</h2><p>V</p>` and `mysql -u root -pV` in direct calls. Both are expected failures.
+**Tests.** `tests/tasks/test_password_layouts.py`.

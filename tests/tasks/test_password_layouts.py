@@ -7,7 +7,6 @@ import pytest
 from mirelay.tasks.text import secrets
 from mirelay.tasks.text.formats import TextFormat, use_text_format
 from mirelay.tasks.text.secrets import has_secret
-from tests.support.known_bugs import expect_failure
 
 TEMPLATES = [
     *("The wifi password is {}", "The password for the guest network is {} today."),
@@ -27,6 +26,11 @@ TEMPLATES = [
     *("## Password {}", "<b>Password</b><br>{}", "Password: - {} (for the router)"),
     *('$dbpass = "{}";', 'dbPass: "{}"', 'source.setPassword("{}");', "[b]Password:[/b] {}"),
     *('password: Optional[str] = "{}"', "Password: ~~~ {} ~~~", "| pass | {} |"),
+    # F2215
+    *("## Wi-Fi password {}", "Password -------- {}", "**Password:** 1. {}", "Password 2: {}"),
+    *("username/password: bob / {}", "Passwort für WLAN: {}", 'password1 = "{}"'),
+    *('password: str | None = "{}"', 'let password: &str = "{}";', 'char password[] = "{}";'),
+    *('string password = @"{}";', 'password <- "{}"', f"Password {'=' * 300} {{}}"),
 ]
 
 
@@ -77,13 +81,16 @@ def test_password_of_letters_is_found_in_xml(value):
         *("Convert the password to\nbytes(32)", "What is my password?"),
         *("| test_add | PASS | 1200ms |", "<td>Pass</td><td>2024-01-15T10</td>"),
         *("## Password policy", "setPassword(value1)", "renderPass: shadow2d"),
+        *("Password: <your-key-1> here", "Password: (8-64 characters)", "Password: [optional]"),
+        *("mysql -u root -p shop2024", "mysql -P33060", "mysql -p$SECRET1", "mkdir -p build2024"),
+        *("docker run mysql -p3306:3306/tcp", "<h2>Password</h2><p>Choose a long one.</p>"),
     ],
 )
 def test_prose_about_passwords_is_usable(text):
     assert not has_secret(text)
 
 
-@pytest.mark.parametrize("tag", ["</td>", "</th>", "</dt>", "</key>", "<br>", "<br/>"])
+@pytest.mark.parametrize("tag", ["</td>", "</th>", "</dt>", "</key>", "</h2>", "<br>", "<br/>"])
 def test_delimiter_is_not_also_markup(tag):
     """F2195: each repetition of a tag with both meanings doubled the time of a search."""
     assert re.fullmatch(secrets._DELIMITER, tag)
@@ -91,7 +98,6 @@ def test_delimiter_is_not_also_markup(tag):
     assert not has_secret("password" + tag * 40)
 
 
-@expect_failure("F2194: the value looks like a placeholder, or its label is not recognized")
 @pytest.mark.parametrize(
     "template",
     [
@@ -100,6 +106,8 @@ def test_delimiter_is_not_also_markup(tag):
             f'Password: <i id="{"a " * 50}">{{}}',
             "<h2>Password</h2><p>{}</p>",
             "mysql -u root -p{}",
+            f'<td>Password</td><td style="{"a " * 500}">{{}}',
+            "sshpass -p '{}' ssh host",
         ),
     ],
 )

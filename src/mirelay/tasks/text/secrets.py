@@ -120,15 +120,16 @@ _OTHER_PASS = re.compile(
 _ANY_LABEL = re.compile(f"{_PASSWORD_LABEL}|pass")
 _QUOTED_LINE_BREAK = re.compile(r"\n[> \t]*")
 _CONTEXT_LENGTH = 256
-_DELIMITER_TAG = r"(?:</(?:t[dh]|dt|key)>|<br ?/?>)"
-# Quotes, emphasis, closing brackets, tags, a code fence, a bullet, a string's type or a field named
+_DELIMITER_TAG = r"(?:</(?:t[dh]|dt|key|h[1-6])>|<br ?/?>)"
+# Quotes, emphasis, closing brackets, tags, a code fence, a list item, a string's type or a field
 # `value`. A tag that also matched `_DELIMITER` would double a search's time at each repetition.
 _MARKUP = (
     r"""(?:(?:```|~~~)[a-z]{1,16} |~~~|[ "'`*_)\]“”«»„]|<!\[cdata\[|&nbsp;|\[/?[biu]\]|[-•] """
     rf"|(?!{_DELIMITER_TAG})</?[a-z][^<>]{{0,80}}>"
-    r"""|\boptional\[|\b(?:str|string|value)\b|\b[bru](?=["']))"""
+    r"""|\boptional\[|&?\b(?:str|string|value|none|null)\b|(?:\b[bru]|@)(?=["'])"""
+    r"|(?<= )\d\.(?= )|\[\d{0,4}(?=\]))"
 )
-_DELIMITER = rf"""(?:[:=|>→]|->|(?<=["']), ?(?=["'])|\((?=["'])|{_DELIMITER_TAG})"""
+_DELIMITER = rf"""(?:[:=|>→]|->|<-|(?<=["']), ?(?=["'])|\((?=["'])|{_DELIMITER_TAG})"""
 # In a table, `pass` before a duration or a date is the result of a test.
 _SHORT_LABEL = (
     r"(?<![a-z])(?:db|sql|mysql|ftp|smtp|ssh|mail|wifi|user|admin|root)?pass"
@@ -136,19 +137,32 @@ _SHORT_LABEL = (
 )
 # Between a label and its value in any layout: markup with at least one delimiter.
 _SEPARATOR = rf"{_MARKUP}{{0,12}}{_DELIMITER}(?:{_DELIMITER}|{_MARKUP}){{0,16}}"
+# It encloses one word, which is no placeholder such as `<your-password-1>` and no argument.
+_OPENING_BRACKET = (
+    r"(?<=[ :=])[(<\[](?![\w-]{0,16}(?:pass|pwd|your))(?=[^\s<>(\[]{6}[^\s<>]{0,122}[)>\]])"
+)
 # Any whitespace separates the words, because a line can be wrapped anywhere.
 _WRAPPED_CREDENTIAL = re.compile(
-    rf"(?:{_PASSWORD_LABEL}(?: ?[(\[][^()\[\]]{{1,40}}[)\]])?"
-    r"(?: (?:for|to|of|on|at|i use|we use)(?: [^\s:]{1,30}){0,4}?)?"
+    rf"(?:{_PASSWORD_LABEL}(?: ?[(\[][^()\[\]]{{1,40}}[)\]]| ?\d{{1,2}}(?!\d))?"
+    r"(?: (?:for|to|of|on|at|i use|we use|für|för|pour|para|voor)(?: [^\s:]{1,30}){0,4}?)?"
     rf"(?:{_SEPARATOR}| (?:(?:is|was|ist|lautet|est|es|é|will be|has been)"
     r"(?: (?:now|still|just|(?:set|reset|changed) to))?|as|to):? )"
-    rf"|{_SHORT_LABEL}{_SEPARATOR}|# {_PASSWORD_LABEL} )"
-    rf"{_OPENING}{_SYMBOL_VALUE}"
+    rf"|{_SHORT_LABEL}{_SEPARATOR}|# (?:[\w-]{{1,20}} ){{0,3}}{_PASSWORD_LABEL} "
+    rf"|/ ?{_PASSWORD_LABEL}\**:\** [^\s/]{{1,64}} / )"  # After a user name.
+    rf"(?:{_OPENING}|{_OPENING_BRACKET}){_SYMBOL_VALUE}"
     r"|<[\w:-]{0,24}(?:password|passwd|passphrase|pwd)>"
     rf" ?{_DESCRIPTION}[\w!@#][^\s<]{{5,128}} ?</"
     rf"""|(?<![^ "'`*“«„]){_SYMBOL_VALUE}["'`”»]? (?:is|was|as) (?:my|our|the|your|his|her|their)"""
     rf"(?: \w{{1,20}}){{0,2}} {_PASSWORD_LABEL}(?! ?[\w-])"
 )
+# After `mysql -p`, a space precedes the name of a database.
+_COMMAND_CREDENTIAL = re.compile(
+    r"\b(?:(?:mysql|mariadb)[\w-]{0,12}(?:\.exe)?(?: \S{1,80}){0,12}? -p"
+    r"|(?:sshpass|mongo(?:sh|dump|restore)?|(?:docker|podman) login)(?: \S{1,80}){0,12}? -p ?)"
+    rf"""["']?(?![\d.:]{{1,32}}:\d|\$){_SYMBOL_VALUE}"""
+)
+_LONG_TAG = re.compile(r"<([a-z]\w{0,15}) [^<>]{60,}+>")
+_UNDERLINE = re.compile(r"(?<= )(?:-{3,}+|={3,}+)(?= )")
 # Kingfisher's rules are for source code, and require whitespace or a quotation mark around a token.
 # A token can itself contain `.`, `:` or base64's symbols, so each pattern delimits it differently.
 _TOKEN_PATTERNS = tuple(
@@ -199,11 +213,14 @@ def _has_prose_secret(text: str) -> bool:
 def _has_wrapped_credential(text: str) -> bool:
     """Only the text around a label is searched, because a value can precede its label."""
     text = " ".join(_QUOTED_LINE_BREAK.sub(" ", text).split())
-    return any(
+    # A tag's attributes or a heading's underline can be longer than `_CONTEXT_LENGTH`.
+    shortened = _UNDERLINE.sub(":", _LONG_TAG.sub(r"<\1>", text))
+    return bool(_COMMAND_CREDENTIAL.search(text)) or any(
         _WRAPPED_CREDENTIAL.search(
-            text, max(match.start() - _CONTEXT_LENGTH, 0), match.end() + _CONTEXT_LENGTH
+            item, max(match.start() - _CONTEXT_LENGTH, 0), match.end() + _CONTEXT_LENGTH
         )
-        for match in _ANY_LABEL.finditer(text)
+        for item in {text, shortened}
+        for match in _ANY_LABEL.finditer(item)
     )
 
 
