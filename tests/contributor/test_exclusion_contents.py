@@ -185,6 +185,16 @@ def test_unusable_conversation_covers_a_quotation_of_its_reply(chat, state, root
     assert apply_patterns(state, chat, root, "omit.jsonl") == {b"export.md"}
 
 
+@pytest.mark.parametrize(("branch_count", "expected_count"), [(1, 1), (30, 0)])
+def test_branch_after_a_short_prompt_is_excluded(chat, state, root, branch_count, expected_count):
+    """F2216: with many different continuations, the reply is a common greeting."""
+    start = "I am ill.", draw_letters(random.Random(0), 60)
+    write_records(root / "omit.jsonl", create_conversation(*start, "Thanks", "Take care"))
+    branches = (create_conversation(*start, f"Day {n}?", "Yes") for n in range(branch_count))
+    write_records(root / "chats.jsonl", *branches)
+    assert len(apply_patterns(state, chat, root, "omit.jsonl")) == expected_count
+
+
 @pytest.mark.parametrize("name", ["log.jsonl", "log.txt"])
 def test_growing_excluded_file_is_not_tokenized_again(chat, state, root, monkeypatch, name):
     """F2213: that outlasted each turn."""

@@ -35,7 +35,11 @@ from mirelay.tasks.sequences.examples import (
 )
 from mirelay.tasks.sequences.options import CHAT_SUFFIXES, ChatOptions
 from mirelay.tasks.sequences.processor import read_chat_template
-from mirelay.tasks.text.edited_copies import compute_fingerprints, has_excluded_text
+from mirelay.tasks.text.edited_copies import (
+    compute_fingerprints,
+    has_excluded_text,
+    has_quotation_length,
+)
 from mirelay.tasks.text.excluded_files import compute_file_fingerprints, read_excluded_text
 from mirelay.tasks.text.files import MAX_TEXT_BYTES
 from mirelay.tasks.text.formats import TextFormat, is_format_at_least, use_text_format
@@ -268,6 +272,10 @@ def _count_identifying_messages(messages: Sequence[Message]) -> int | None:
     for count, message in enumerate(messages, 1):
         length += len(message.content)
         prompt_length += len(message.content) if message.role == "user" else 0
-        if prompt_length >= _MIN_IDENTIFYING_PROMPT_LENGTH or length >= _MIN_IDENTIFYING_LENGTH:
+        if (
+            prompt_length >= _MIN_IDENTIFYING_PROMPT_LENGTH
+            or length >= _MIN_IDENTIFYING_LENGTH
+            or has_quotation_length(message.content.encode(errors="replace"))
+        ):
             return count
     return None

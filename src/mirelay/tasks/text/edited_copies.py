@@ -50,6 +50,10 @@ def compute_fingerprints(parts: Iterable[bytes], reply: bytes = b"") -> bytes:
     return hashes.astype("<u8").tobytes() + (compute_fingerprints([reply]) if is_quotable else b"")
 
 
+def has_quotation_length(content: bytes) -> bool:
+    return _index_letters([content]).text_length >= _MIN_QUOTATION_LENGTH
+
+
 def _index_letters(parts: Iterable[bytes]) -> PassageIndex:
     """Editors replace ASCII spaces, quotes and dashes with typographic ones, so neither counts."""
     return PassageIndex((_TYPOGRAPHIC_CHARACTER.sub(b"", part) for part in parts), _WINDOW_LENGTH)
