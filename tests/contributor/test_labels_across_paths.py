@@ -1,5 +1,7 @@
 """The latest label of a photo applies under every path of DATA (F2061)."""
 
+from unittest.mock import Mock
+
 import pytest
 
 from mirelay.contributor import decision_contents
@@ -7,7 +9,6 @@ from mirelay.contributor.review.session import Decision, ReviewSession
 from tests.contributor.selection_workspace import TASK, pack_ids, try_upload
 from tests.contributor.selection_workspace import workspace as workspace
 from tests.contributor.test_review import list_keys
-from tests.support.known_bugs import expect_failure
 from tests.tasks.photo_files import write_photos
 
 
@@ -43,8 +44,8 @@ async def test_label_follows_a_photo_that_is_retagged_and_renamed(workspace):
     assert workspace.list_labels() == {"cat/1.jpg": 0, "cat/holiday.jpg": 1}
 
 
-@expect_failure("F2199: moving a directory keeps the change times of its files")
 async def test_label_follows_a_retagged_photo_whose_directory_is_moved_in(workspace, tmp_path):
+    """F2199"""
     (await label_photo(workspace, ""))("dog")
     (outside := tmp_path / "outside").mkdir()
     content = (path := workspace.root / "inbox/2.jpg").read_bytes()
@@ -54,6 +55,17 @@ async def test_label_follows_a_retagged_photo_whose_directory_is_moved_in(worksp
     workspace.list_labels()
     outside.rename(workspace.root / "cat/album")
     assert workspace.list_labels() == {"cat/1.jpg": 0, "cat/album/holiday.jpg": 1}
+
+
+async def test_renamed_directory_is_not_read_for_labels(workspace, monkeypatch):
+    (await label_photo(workspace, ""))("dog")
+    (path := workspace.root / "cat/album").mkdir()
+    (path / "notes.txt").write_text("A size that no labelled photo has.")
+    workspace.list_labels()
+    path.rename(workspace.root / "cat/holiday")
+    monkeypatch.setattr(decision_contents, "read_photo_id", read_photo_id := Mock())
+    workspace.list_labels()
+    read_photo_id.assert_not_called()
 
 
 @pytest.mark.parametrize(("class_name", "expected"), [("", None), ("dog", 1)])

@@ -40,6 +40,7 @@ from mirelay.tasks.data.selection import (
     create_label,
     matches_any_pattern,
     matches_end,
+    merge_fingerprints,
     update_class_names,
 )
 from mirelay.tasks.photos.decoding import (
@@ -219,11 +220,11 @@ def _store_contents(
     labels = {}
     if data_path.is_dir() and any(item.selection.review.labels for item in records.values()):
         old_labels = own.selection.review.labels
-        scan_ns = max((_get_change_ns(file.stamp) for file in list_files()), default=0)
-        previous_ns = own.label_scan_ns or scan_ns
-        labels = _locate_labels(root, list_files(), old_labels, records.values(), previous_ns)
-        if labels or (old_labels and scan_ns != own.label_scan_ns):
-            add_labels = functools.partial(_add_labels, directory, old_labels, labels, scan_ns)
+        scan_keys = merge_fingerprints(_hash_stamp(file.stamp) for file in list_files())
+        previous_keys = own.label_scan_keys or scan_keys
+        labels = _locate_labels(root, list_files(), old_labels, records.values(), previous_keys)
+        if labels or (old_labels and scan_keys and scan_keys != own.label_scan_keys):
+            add_labels = functools.partial(_add_labels, directory, old_labels, labels, scan_keys)
             update_record(directory, own_key, add_labels)
     origin = own.origin
     is_origin_current = (
@@ -428,11 +429,11 @@ def _locate_labels(
     files: Iterable[PhotoFile],
     labels: Mapping[bytes, Label],
     records: Iterable[DecisionRecord],
-    previous_scan_ns: int,
+    previous_keys: bytes,
 ) -> dict[bytes, Label]:
     """Return new entries for `labels`: of moved, copied and retagged photos, and of missing ids.
 
-    It reads the files with a labelled path or size, and those changed after `previous_scan_ns`.
+    It reads the files with a labelled path or size, and those with no stamp in `previous_keys`.
     """
     stored = [item for record in records for item in record.selection.review.labels.items()]
     stored += labels.items()  # They have priority.
@@ -440,12 +441,14 @@ def _locate_labels(
     # A label of version 0.4.0 has no id.
     names_by_stamp = {(path, label.stamp): label.class_name for path, label in stored}
     paths, sizes = {path for path, _ in stored}, {_get_size(label.stamp) for _, label in stored}
+    starts = range(0, len(previous_keys), EXAMPLE_ID_BYTES)
+    known_keys = {previous_keys[start : start + EXAMPLE_ID_BYTES] for start in starts}
     new_labels = {}
     for path, file_stamp, _ in files:
         label, stamp = labels.get(path), create_label("", file_stamp).stamp
         is_current = label is not None and label.stamp == stamp and label.photo_id
         size_bytes = _get_size(stamp)
-        is_changed = _get_change_ns(file_stamp) > previous_scan_ns
+        is_changed = _hash_stamp(file_stamp) not in known_keys
         is_candidate = is_changed or path in paths or size_bytes in sizes
         if is_current or size_bytes > MAX_FILE_BYTES or not is_candidate:
             continue
@@ -461,7 +464,7 @@ def _add_labels(
     directory: StateDirectory,
     old_labels: Mapping[bytes, Label],
     new_labels: Mapping[bytes, Label],
-    scan_ns: int,
+    scan_keys: bytes,
     record: DecisionRecord,
 ) -> DecisionRecord:
     review = record.selection.review
@@ -473,7 +476,7 @@ def _add_labels(
     new_labels = update_class_names(new_labels, stored)
     review = replace(review, labels={**old_labels, **new_labels})
     selection = replace(record.selection, review=review)
-    return record._replace(selection=selection, label_scan_ns=scan_ns)
+    return record._replace(selection=selection, label_scan_keys=scan_keys)
 
 
 def _read_photo(root: Path, options: PhotoOptions, file: PhotoFile) -> Exclusion:
@@ -497,8 +500,9 @@ def _get_file_key(file: PhotoFile) -> bytes:
     return blake3(file.stamp.encode() + b" " + file.path).digest(EXAMPLE_ID_BYTES)
 
 
-def _get_change_ns(stamp: str) -> int:
-    return int(stamp.rpartition(" ")[2])
+def _hash_stamp(stamp: str) -> bytes:
+    """It omits the path, so that renaming a directory makes none of its files new."""
+    return blake3(stamp.encode()).digest(EXAMPLE_ID_BYTES)
 
 
 def _get_size(stamp: str) -> int:

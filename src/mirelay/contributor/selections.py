@@ -55,7 +55,7 @@ class _SelectionFile(StateFile, frozen=True):
     selection: DataSelection
     origin: Origin | None = None  # Version 0.4.0 stored none.
     link_paths: frozenset[bytes] = frozenset()
-    label_scan_ns: int = 0
+    label_scan_keys: bytes = b""
 
 
 class _ReviewFile(StateFile, frozen=True):
@@ -68,7 +68,7 @@ class DecisionRecord(NamedTuple):
     selection: DataSelection
     origin: Origin | None = None
     link_paths: frozenset[bytes] = frozenset()  # They have led to DATA, and can get a new target.
-    label_scan_ns: int = 0  # The newest change time of a file when the labels were last located.
+    label_scan_keys: bytes = b""  # Of all files' stamps, when the labels were last located.
 
 
 def get_record_key(data_path: Path) -> str:
@@ -315,14 +315,14 @@ def _load_record(directory: StateDirectory, key: str) -> DecisionRecord:
     content = content or _SelectionFile(DataSelection())
     review = directory.read_file(f"review-{key}.json", _ReviewFile) or _ReviewFile(Review())
     selection = replace(content.selection, review=review.review)
-    return DecisionRecord(selection, content.origin, content.link_paths, content.label_scan_ns)
+    return DecisionRecord(selection, content.origin, content.link_paths, content.label_scan_keys)
 
 
 def _split_record(record: DecisionRecord) -> tuple[_ReviewFile, _SelectionFile]:
     selection = replace(record.selection, review=Review(), related_selections=())
     return (
         _ReviewFile(record.selection.review),
-        _SelectionFile(selection, record.origin, record.link_paths, record.label_scan_ns),
+        _SelectionFile(selection, record.origin, record.link_paths, record.label_scan_keys),
     )
 
 
