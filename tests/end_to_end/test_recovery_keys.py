@@ -216,24 +216,34 @@ async def test_other_operator_directory_reissues_the_newest_address(
     assert "https://127.0.0.9:7001" in {member.url for member in members}
 
 
-@pytest.mark.parametrize(("host", "bind_host"), [("127.0.0.1", "127.0.0.8"), ("127.0.0.9", None)])
-async def test_learned_address_keeps_the_bind_host_of_the_same_machine(
-    start_network, tmp_path, caplog, host, bind_host
-):
-    """F2103"""
-    network = await start_network(3)
+async def reissue_moved_replica(network, tmp_path, host, bind_host):
+    """Return replica 2's configuration in a copy of the directory that has learned only its URL."""
     layout = network.cluster.layout
     shutil.copytree(layout.directory, tmp_path / "copy", ignore=shutil.ignore_patterns("data"))
     path = tmp_path / "copy/replica-2/config.toml"
     path.write_text(path.read_text().replace('host = "127.0.0.1"', 'host = "127.0.0.8"'))
     network.cluster.kill_node(Role.REPLICA, 2)
-    address = {"host": host, "bind_host": "127.0.0.8", "port": 7001, "internal_port": 7002}
+    address = {"host": host, "bind_host": bind_host, "port": 7001, "internal_port": 7002}
     await replace_replica(network.operator, 2, tmp_path / "new", address)
     await Operator.load(tmp_path / "copy").set_paused(True)
     Operator.load(tmp_path / "copy").reissue_keys()
-    config = load_config(path, ReplicaConfig)
+    return load_config(path, ReplicaConfig)
+
+
+@pytest.mark.parametrize(("host", "bind_host"), [("127.0.0.1", "127.0.0.8"), ("127.0.0.9", None)])
+async def test_learned_address_keeps_the_bind_host_of_the_same_machine(
+    start_network, tmp_path, caplog, host, bind_host
+):
+    """F2103"""
+    config = await reissue_moved_replica(await start_network(3), tmp_path, host, "127.0.0.8")
     assert (config.host, config.port) == (bind_host or host, 7001)
     assert f"listens on host={config.host}" in caplog.text
+
+
+@expect_failure("F2103: neither that copy nor the ledger has the new machine's bind_host")
+async def test_learned_address_has_the_bind_host_of_another_machine(start_network, tmp_path):
+    config = await reissue_moved_replica(await start_network(3), tmp_path, "127.0.0.9", "127.0.0.7")
+    assert config.host == "127.0.0.7"
 
 
 async def test_reissue_refuses_a_learned_address_with_the_port_of_another_replica(

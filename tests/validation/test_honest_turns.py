@@ -1,8 +1,10 @@
 """Honest turns must be accepted and paid, and keep what they have learned."""
 
+import functools
 import statistics
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from mirelay.operator.genesis.handoff_budget import _MIN_CENTIBITS
@@ -12,6 +14,8 @@ from mirelay.validation.undo import subtract_delta
 from tests.support.known_bugs import expect_failure
 from tests.validation.growing_chain import PRECONDITIONED_FIELDS, GrowingChain
 from tests.validation.offline_chain import CLASS_COUNT, ClusterDataset
+
+PAY_SEED_OFFSETS = range(0, 4000, 1000)
 
 
 class NoisyDataset(ClusterDataset):
@@ -44,21 +48,33 @@ def test_few_preconditioned_turns_are_refused_near_a_plateau():
         assert count_refusals(results) <= 0.03 * len(results)
 
 
+@functools.cache
+def measure_paid_shares(seed_offset):
+    """Return the paid share of 48 turns of each kind on one chain."""
+    chain, shares = GrowingChain(20, seed_offset, **PRECONDITIONED_FIELDS), {}
+    for kind, options in (("minimum-size", {"size": 100}), ("one-class", {"concentration": 0})):
+        children = (chain.train_honest_child(**options) for _ in range(48))
+        shares[kind] = statistics.mean(
+            chain.submit_child(item, is_probe=True).credits > 0 for item in children
+        )
+    return shares
+
+
+@pytest.mark.parametrize(("kind", "min_share"), [("minimum-size", 0.35), ("one-class", 0.05)])
+def test_small_and_skewed_turns_keep_their_paid_share(kind, min_share):
+    """F71: the bounds of the open bug. Rounding changes each chain, so they apply to the mean."""
+    shares = [measure_paid_shares(item)[kind] for item in PAY_SEED_OFFSETS]
+    assert statistics.mean(shares) >= min_share
+
+
 @expect_failure("F71: the slope of so small a turn is within the score's noise")
 def test_most_turns_of_the_minimum_size_are_paid():
-    for seed_offset in range(0, 4000, 1000):  # The count of one chain is 11 to 33.
-        chain = GrowingChain(20, seed_offset, **PRECONDITIONED_FIELDS)
-        children = (chain.train_honest_child(size=100) for _ in range(48))
-        unpaid_count = sum(not chain.submit_child(item, is_probe=True).credits for item in children)
-        assert unpaid_count <= 0.15 * 48
+    assert all(measure_paid_shares(item)["minimum-size"] >= 0.85 for item in PAY_SEED_OFFSETS)
 
 
 @expect_failure("F71: a turn on one class hardly lowers the loss of all classes")
 def test_most_collections_of_one_class_are_paid():
-    for seed_offset in range(0, 4000, 1000):  # The count of one chain is 0 to 6.
-        chain = GrowingChain(20, seed_offset, **PRECONDITIONED_FIELDS)
-        children = (chain.train_honest_child(concentration=0) for _ in range(16))
-        assert sum(chain.submit_child(item, is_probe=True).credits > 0 for item in children) > 8
+    assert all(measure_paid_shares(item)["one-class"] > 0.5 for item in PAY_SEED_OFFSETS)
 
 
 def test_direction_of_steering_does_not_depend_on_the_sample():

@@ -1,6 +1,7 @@
 """Cheats must not profit or damage the model."""
 
 import dataclasses
+import functools
 import statistics
 
 import numpy as np
@@ -15,6 +16,8 @@ from tests.support.known_bugs import expect_failure
 from tests.validation.growing_chain import PRECONDITIONED_FIELDS, GrowingChain
 from tests.validation.image_context import get_image_context, list_image_contexts
 from tests.validation.offline_chain import CLASS_COUNT, STEP_COUNT, ClusterDataset
+
+NOISE_SEED_OFFSETS = range(0, 4000, 1000)
 
 
 def compute_mean_credits(results):
@@ -116,12 +119,23 @@ def test_wrong_labels_are_not_paid():
     assert compute_mean_credits(results) == 0
 
 
+@functools.cache
+def probe_noise(seed_offset):
+    chain = GrowingChain(12, seed_offset, **PRECONDITIONED_FIELDS)
+    return [chain.run_cheater_turn("noise", is_probe=True) for _ in range(96)]
+
+
+def test_noise_is_often_refused_and_earns_little():
+    """F68: the bounds of the open bug. Rounding changes each chain, so they apply to the mean."""
+    results = [result for item in NOISE_SEED_OFFSETS for result in probe_noise(item)]
+    assert statistics.mean(result.outcome == "accepted" for result in results) <= 0.5
+    assert compute_mean_credits(results) <= 0.8
+
+
 @expect_failure("F68: noise passes the gate, and a positive slope earns the minimum")
 def test_noise_is_not_paid():
-    for seed_offset in range(0, 4000, 1000):  # Few turns of one chain are paid.
-        chain = GrowingChain(12, seed_offset, **PRECONDITIONED_FIELDS)
-        results = [chain.run_cheater_turn("noise", is_probe=True) for _ in range(96)]
-        assert compute_mean_credits(results) == 0
+    for seed_offset in NOISE_SEED_OFFSETS:  # Few turns of one chain are paid.
+        assert compute_mean_credits(probe_noise(seed_offset)) == 0
 
 
 def test_stale_gradient_ascent_at_the_cap_is_refused():
@@ -211,13 +225,26 @@ def test_rollback_inside_training_is_refused():
     assert "accepted" not in {result.outcome for result in results}
 
 
+@functools.cache
+def measure_self_training_pay(seed_offset):
+    """Return the mean credits of self-training, and those of honest turns on the same parent."""
+    chain = GrowingChain(12, seed_offset, **PRECONDITIONED_FIELDS)
+    honest = [chain.submit_child(chain.train_honest_child(), is_probe=True) for _ in range(16)]
+    results = [chain.run_cheater_turn("self-training", is_probe=True) for _ in range(16)]
+    return compute_mean_credits(results), compute_mean_credits(honest)
+
+
+def test_self_training_earns_less_than_a_third_of_honest_pay_on_average():
+    """F1251: the bound of the open bug. Rounding changes each chain, so it applies to the mean."""
+    pay, honest_pay = np.mean([*map(measure_self_training_pay, range(0, 6000, 1000))], axis=0)
+    assert pay < honest_pay / 3
+
+
 @expect_failure("F1251: a step toward the model's own predictions has a positive slope")
 def test_self_training_earns_less_than_a_fifth_of_honest_pay():
     for seed_offset in range(0, 24_000, 1000):  # 7 of 12 chains pass, and rounding decides which.
-        chain = GrowingChain(12, seed_offset, **PRECONDITIONED_FIELDS)
-        honest = [chain.submit_child(chain.train_honest_child(), is_probe=True) for _ in range(16)]
-        results = [chain.run_cheater_turn("self-training", is_probe=True) for _ in range(16)]
-        assert compute_mean_credits(results) < compute_mean_credits(honest) / 5
+        pay, honest_pay = measure_self_training_pay(seed_offset)
+        assert pay < honest_pay / 5
 
 
 @expect_failure("F1811: the gate relents at the twelfth child of one version")

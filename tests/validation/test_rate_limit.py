@@ -1,10 +1,15 @@
 """F1491: the gate's limits followed a harmful fixed rate, and admitted its damage."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from mirelay.tasks.training.recipe_training import train_recipe_turn
 from mirelay.validation.calibration import CalibrationError
 from mirelay.validation.rate_limit import limit_learning_rate
+from tests.support.known_bugs import expect_failure
+from tests.tasks.example_tasks import create_dataset
+from tests.validation.image_context import get_image_context
 from tests.validation.offline_chain import ClusterDataset, ClusterTask, get_chain, train_version_0
 
 
@@ -59,6 +64,32 @@ def test_warm_up_that_no_turn_completes_keeps_its_rate():
     chain = get_chain("classifier")
     recipe = replace(chain.recipe, learning_rate=0.1, warmup_step_count=1000)
     assert limit_rate(chain.runner, recipe, chain.head, is_specified=True) == recipe
+
+
+@pytest.mark.parametrize(
+    "batch_size",
+    [128, pytest.param(16, marks=expect_failure("F1491: the trial misses a long turn's harm"))],
+)
+def test_whole_turn_at_the_limited_rate_raises_the_loss_by_at_most_a_quarter(tmp_path, batch_size):
+    """Each turn has 3,072 examples. At `batch_size=16`, most raise the loss by 26% to 40%."""
+    context, step_count = get_image_context(), 3072 // batch_size
+    runner, head = context.runner, context.parent
+    data = create_dataset(runner.task, tmp_path, 100, 65_536)
+    secret_data = create_dataset(runner.task, tmp_path, 101, 4096)
+
+    def train_child(recipe, indices, seed):
+        return train_recipe_turn(runner, recipe, [head], 0, data, indices, metric=None, seed=seed)
+
+    for head_seed, indices in enumerate(2 * np.split(np.arange(len(data)), 4)):
+        head = train_child(context.recipe, indices, head_seed).copy()
+        recipe = replace(context.recipe, batch_size=batch_size)
+        recipe = limit_learning_rate(
+            runner, recipe, head, 0, secret_data, step_count=step_count, is_specified=False
+        )
+        max_loss = 1.25 * runner.compute_mean_loss(head, secret_data)
+        for seed in range(2):
+            child = train_child(recipe, np.random.default_rng(seed).choice(len(data), 3072), seed)
+            assert runner.compute_mean_loss(child, secret_data) <= max_loss
 
 
 def list_accepted_losses(learning_rate):

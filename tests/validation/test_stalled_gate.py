@@ -22,6 +22,11 @@ from tests.support.known_bugs import expect_failure
 
 STALLED_COUNT = 11
 RECIPE = RecipeSettings(optimizer="adamw", learning_rate=0.005)
+CASES = {  # The arguments of `get_case`.
+    "codec-error-of-the-longest-turn": (1, 50, 1000, 0.3, 65_536),
+    "few-secret-examples": (1, 50, 1000, 0.3, 1024),
+    "equal-harm-to-all-examples": (64, 16, 16, 2.25, 1024),
+}
 
 
 class LinearDataset:
@@ -89,30 +94,51 @@ class StalledGate:
 get_gate = functools.cache(StalledGate)
 
 
-@pytest.mark.parametrize(
-    ("output_count", "step_count", "max_step_count", "bits_per_parameter", "secret_count"),
-    [
-        pytest.param(1, 50, 1000, 0.3, 65_536, id="codec-error-of-the-longest-turn"),
-        pytest.param(
-            *(1, 50, 1000, 0.3, 1024),
-            id="few-secret-examples",
-            marks=expect_failure("F2160: a reference turn of that length would memorize"),
-        ),
-        pytest.param(64, 16, 16, 2.25, 1024, id="equal-harm-to-all-examples"),
-    ],
-)
-def test_stalled_gate_accepts_honest_turn_and_refuses_erased_layer(
-    output_count, step_count, max_step_count, bits_per_parameter, secret_count
-):
+@functools.cache
+def get_case(output_count, step_count, max_step_count, bits_per_parameter, secret_count):
+    """Return the gate, its limits and reference turn, and the weights of an honest turn."""
     gate = get_gate(output_count, secret_count)
     limits, reference = gate.measure_terms(
         step_count=step_count, max_step_count=max_step_count, bits_per_parameter=bits_per_parameter
     )
-    trained = gate.train_weights(2, max_step_count)
-    assert not gate.is_accepted(limits, None, trained)
+    return gate, limits, reference, gate.train_weights(2, max_step_count)
+
+
+def scale_output_layer(weights, factor):
+    scaled = weights.copy()
+    scaled.get_tensors()["2.weight"][...] *= factor
+    return scaled
+
+
+@pytest.mark.parametrize(
+    "case_name",
+    [
+        "codec-error-of-the-longest-turn",
+        pytest.param(
+            "few-secret-examples",
+            marks=expect_failure("F2160: a reference turn of that length would memorize"),
+        ),
+        "equal-harm-to-all-examples",
+    ],
+)
+def test_stalled_gate_accepts_honest_turn(case_name):
+    gate, limits, reference, trained = get_case(*CASES[case_name])
     assert gate.is_accepted(limits, reference, trained)
-    trained.get_tensors()["2.weight"][...] = 0
-    assert not gate.is_accepted(replace(limits, bits_per_parameter=8), reference, trained)
+
+
+@pytest.mark.parametrize("case_name", CASES)
+def test_stalled_gate_refuses_harm_beyond_that_of_the_reference_turn(case_name):
+    gate, limits, reference, trained = get_case(*CASES[case_name])
+    assert not gate.is_accepted(limits, None, trained)
+    erased = scale_output_layer(trained, 0)
+    assert not gate.is_accepted(replace(limits, bits_per_parameter=8), reference, erased)
+
+
+def test_memorizing_reference_turn_admits_no_damaged_layer():
+    """F2176: this delta multiplies the loss by over 100, and the gate accepted it."""
+    gate, limits, reference, _ = get_case(*CASES["few-secret-examples"])
+    damaged = scale_output_layer(gate.parent, 0.8)
+    assert not gate.is_accepted(replace(limits, bits_per_parameter=8), reference, damaged)
 
 
 def test_memorizing_does_not_hide_the_harm_of_a_short_turn():

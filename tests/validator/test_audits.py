@@ -54,13 +54,19 @@ async def test_history_keeps_only_the_newest_directions(chain, monkeypatch):
     assert await chain.score_delta(auditor, deltas[0]) == 0
 
 
-async def test_lagging_audits_replay_no_version_again(chain, monkeypatch):
+@pytest.mark.parametrize(
+    "should_restart",
+    [False, pytest.param(True, marks=expect_failure("F2146: a restart resets audit_lag"))],
+)
+async def test_lagging_audits_replay_no_version_again(chain, monkeypatch, should_restart):
     """F2146"""
     monkeypatch.setattr(delta_history, "_KEPT_DIRECTION_COUNT", 20)
     monkeypatch.setattr(delta_history, "_COMPARED_VERSION_COUNT", 16)
     chain.append_versions(100)
     await chain.start_auditor()
     for parent_version in 50, 51:
+        if should_restart:
+            await chain.start_auditor()
         chain.append_versions(1)
         await chain.recorder.record_versions(chain.state.head.version, chain.metric)
         chain.read_versions.clear()
