@@ -72,6 +72,16 @@ The edit is corrected.
 | `scenarios/faults.toml`, seed 3003, on 9 shared cores | c1a4133e | No violation in 1,010 faults and 800 accepted turns. None of 867 honest turns lost a credit, and 28 were refused. The gate accepted 2 of 19 `noise` turns. At p95, a commit followed a kill of the leader after 1.5 s, a pause after **3.9 s**, and a partition after **3.2 s**. |
 | Promise check, seed 3004 | a0596bfb | **Failed:** the gate accepted 5 harmful turns, and 2 of them earned 1 credit each (F68). No other check failed, and every mutation was detected. |
 
+The five replacements were lost, and written again. Each shows its bug at b5408f5b, and passes with and without its control at 1a03bedf.
+
+| Bug | Why the original stops | The replacement |
+|---|---|---|
+| F1761 | Steering keeps the factor at 2. | Starts the stock clients after 48 versions at the latest, and requires a new version. |
+| F1766 | The gate refuses the harmful version. | Causes the refusals with random labels. Any exit before a client's twelfth failure is the bug. |
+| F1709 | The gate refuses another account's copies. | Has their authors submit them again. |
+| F1776 | The padded requests are refused. | Shrinks the padding until they are accepted. |
+| F1840 | Offline, `init` requires the cache's list of files. | Writes that list. |
+
 ### Independent, model-run tests
 
 | Test | Commit | Result |

@@ -30,6 +30,7 @@ turns old. It is computed from the difference of two gradients on 104 examples, 
 
 A part of the honest slope at a short mean only repairs that mean's noise. At the parent, distillation of the mean had 1.7 to 1.9 times the honest
 slope. Even at the mean of 24, the probe earns 0.25, 0.58 and 0.57 of honest pay over the whole chains under the final formula (F1251).
+A test keeps it below a third in the mean of six short chains of the tests' classifier, where single chains had 0% to 40%.
 
 ## Each part alone
 

@@ -39,6 +39,7 @@ it without `--secret-data`. The original run, a fitted head under Muon, was not 
 **A smaller batch passes too.** An independent, model-run test saw 10 refusals after `set-recipe batch_size=16` on `synthetic-images`, whose batch was 128. In our run, the trial of 16 steps lowered the rate to 0.015, and turns have 192 steps.
 The gated trial refused 7 turns as `harm`, accepted the eighth under widened limits, and only warned. The gate then refused 9 stock turns, and the tenth raised the loss from 0.37 to 0.75. Five more were accepted, and ended at 0.64.
 So the refusals were right, and the trial is too short. In another run, the command refused the same change.
+An expected failure shows it on the tiny model, where most turns at the limited rate raise the loss by 26% to 40%. A trial of 192 steps alone did not make that test pass.
 
 **A bound on the sum was tried, and rejected.** It refused a child that raises the loss to above a multiple of the loss at the gradient's anchor, the mean of up to 24 versions. On the tests' classifier:
 

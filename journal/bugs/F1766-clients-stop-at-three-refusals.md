@@ -11,3 +11,6 @@
 **Cost.** A client with unsuitable data takes twelve turns before it stops, with growing deferrals.
 
 **Tests.** `tests/contributor/test_loss_limit.py` and `tests/end_to_end/test_repeated_refusals.py`. Both had asserted the stop at three.
+
+A model-run review found that the end-to-end test then skipped the states of turns 2 to 5, whose deferrals could end during it, and that none showed the stop at three forfeits.
+Its deferrals now outlast the test, and `test_contribute_stops_after_three_forfeits` is new.

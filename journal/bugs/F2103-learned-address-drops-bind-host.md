@@ -11,3 +11,5 @@
 **What remains** is part of F1773: the bind host of another machine is in no file of that directory, nor in the ledger. A wildcard would always bind, but would open the ports on interfaces that the operator had excluded.
 
 **Test.** `test_learned_address_keeps_the_bind_host_of_the_same_machine` in `tests/end_to_end/test_recovery_keys.py`.
+
+`test_learned_address_has_the_bind_host_of_another_machine` is the expected failure of what remains.

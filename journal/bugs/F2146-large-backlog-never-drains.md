@@ -15,3 +15,6 @@ The rest of that difference is unexplained.
 **Cost.** 131 kB of disk for each version of lag.
 
 **Test.** `validator/test_audits.py::test_lagging_audits_replay_no_version_again`
+
+**Still open.** The lag is kept only in memory, so a restarted validator deletes those directions and replays them once more. That case of the test is an expected failure.
+Nothing shows that it causes the measured difference, which has no test.

@@ -16,3 +16,6 @@ validator started while the fix was briefly removed to see the new tests fail.
 A stopped chain is the smaller harm, since the operator can change the recipe.
 
 **Test.** `validation/test_stalled_gate.py::test_codec_error_of_a_memorizing_turn_does_not_count`
+
+A model-run review found that F2160's expected failure also hid two refusals in this configuration. They are now a passing test. Both held without this fix, so
+`test_memorizing_reference_turn_admits_no_damaged_layer` adds a delta that the gate accepted before it.

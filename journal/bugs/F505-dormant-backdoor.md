@@ -106,3 +106,6 @@ and at a quarter, plain backdoors kept as little as 4%.
 and the trigger after it has predicted the honest delta. If it also wrote every version that the validator compares, both cases give the validator a delta that switches a trigger on in all of them.
 
 **Tests.** `tests/validation/test_dormant_backdoor.py`, `test_framed_turn.py` with the expected failure, `tests/validator/test_early_ancestor.py` and `test_evidence_terms.py`. The original test now passes the older versions and the reference turns to `measure_attack`.
+
+**No seed of the expected failure is safe.** The attack succeeded on all of seeds 300 to 307 with AVX-512, and on 3 of 300 to 304 with AVX2, so its rate has no bound to test.
+Passing tests require that it fails without the progress, and without the lineage.

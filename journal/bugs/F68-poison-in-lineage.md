@@ -152,3 +152,6 @@ The table omits the ascents that were refused for `harm`. The lowest stale one h
 | Half the penalty at the cap, and less credit for the slope ([F1580](../bounded-gate.md#refusals-at-the-cap-f1580-open)) | Honest refusals under `whitened-muon` fell from 26% to 9%, and from 17% to 6%. Its stale ascents passed 16% instead of 7%, and padded averaging on noisy labels 60% instead of 32%. |
 
 **Tests.** `tests/validation/test_late_ascents.py`, with the expected failures. Two cases of the table in the previous section now pass: noise at 0.3 on the classifier, and the negated turn on the autoencoder.
+
+**A bound on noise.** An expected failure hides a worsening, so `test_noise_is_often_refused_and_earns_little` limits the mean of four chains to 50% accepted, and 0.8 credits a turn.
+Twelve other chains had 27% to 43%, and 0.24 to 0.53 credits.

@@ -86,3 +86,6 @@ At a slope of 0.73, no threshold pays most honest turns and standard normal nois
 
 **A test that was wrong.** `test_poison_does_not_raise_the_loss_of_the_export` failed after the fix, although no poison was accepted. A refused turn draws from the gate's generator, so other honest turns are refused than in the control.
 Without the fix, two of five seeds failed too, with ratios of 1.08 and 1.13. It now requires that no poison is accepted, in two chains.
+
+**Bounds.** An expected failure hides a worsening, so `test_small_and_skewed_turns_keep_their_paid_share` requires pay for 35% of the turns with 100 examples, and 5% of those with one class, in the mean of four chains.
+Twelve other chains had 33% to 85%, and 2% to 31%. Rounding changes each chain, so no single seed can be required to pass.
