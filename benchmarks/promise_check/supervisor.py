@@ -97,7 +97,7 @@ class Supervisor:
                 if f" unused examples of {COLLECTION_PHOTO_COUNT}," in output:
                     # Fast cores read up to 500 photos in a turn, so a collection must repeat.
                     (self.network.directory / name / "used-examples.msgpack").unlink()
-                    (self.network.directory / name / "new-data").touch()
+                    (self.network.directory / name / "nonce.key").unlink()
                     is_expected = True
                 self.network.start_node(name)
                 await self.send_assertion("no unexpected exit", is_expected, f"{name}: {output}")

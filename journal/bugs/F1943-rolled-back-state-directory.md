@@ -25,9 +25,12 @@ a turn from the same backup. Two machines with their own `nonce.key` took turns 
 **Its cost.** Each start reads the account's turns back to the latest submission, and after another machine's about log2(entries) ledger entries. If a second
 machine got a copy of the whole directory, or the record was deleted, `--new-data` is needed once.
 
-**Still open.** Without `epsilon`, a second machine with the same data looks like one with other data, because the ledger must not have the ids of examples.
+An independent, model-run test of this fix found that a backup with the marker of `--new-data` was never refused. The marker now excuses only submissions under another key.
+
+**Still open.** That test also showed two cases for which no fix was built: a record that returns while `contribute` runs, and a start that reaches only a lagging replica.
+Both need the comparison before each turn, with a majority's view. Without `epsilon`, a second machine with the same data looks like one with other data, because the ledger must not have the ids of examples.
 A backup by 0.4.0 has no key. Only the latest submission is compared, so another machine's hides a rollback. Comparing the earlier ones too is untried, and
 costs a search for each. Also under `epsilon`, the comparison misses an upload that never became a submission, and a second machine that is already running.
 
 **Tests.** `contributor/test_privacy_terms.py::test_outdated_record_stops_private_turns`, and in `contributor/test_key_backup.py`,
-`test_state_directory_from_an_earlier_backup_refuses_its_outdated_record` and the next two. The last of them is expected to fail.
+`test_state_directory_from_an_earlier_backup_refuses_its_outdated_record` and the next four. The last two are expected to fail.

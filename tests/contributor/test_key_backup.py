@@ -1,5 +1,6 @@
 import asyncio
 import base64
+import contextlib
 import os
 import pty
 import re
@@ -276,6 +277,30 @@ async def test_two_machines_with_other_data_share_an_account(tmp_path, is_copy):
         for seed, directory in enumerate((second, state, second), 2):
             await start_session(network, directory)
             await network.contribute(directory, network.create_options(seed=seed))
+
+
+async def test_backup_from_after_a_restore_with_new_data_is_refused(tmp_path):
+    async with run_network(tmp_path) as network:
+        state, second = await network.create_account(), StateDirectory(tmp_path / "second")
+        await restore_with_new_data(state, second)
+        backup = StateDirectory(shutil.copytree(second.path, tmp_path / "backup"))
+        await network.contribute(second)
+        with pytest.raises(StateError, match="turn 1 from a later state"):
+            await start_session(network, backup)
+
+
+@expect_failure("F1943: only a start compares the record, and with any replica's view")
+async def test_record_that_returns_after_the_start_is_refused(tmp_path):
+    async with run_network(tmp_path) as network:
+        state = await network.create_account()
+        await network.contribute(state)
+        outdated_record = state.used_examples_path.read_bytes()
+        await network.contribute(state)
+        await start_session(network, state)
+        state.used_examples_path.write_bytes(outdated_record)
+        with contextlib.suppress(StateError):
+            await network.contribute(state)
+        assert len((await network.get_account(state)).turn_ids) == 2
 
 
 @expect_failure("F1943: only the account's latest submission is compared")

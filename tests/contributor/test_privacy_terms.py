@@ -21,6 +21,7 @@ from mirelay.protocol.network import RecipeRecord
 from mirelay.tasks.task import TaskError
 from tests.contributor.network import TIMEOUT_S, run_validator
 from tests.contributor.scripted import CrashingContributor, ScriptedContributor
+from tests.contributor.test_key_backup import restore_with_new_data
 from tests.support.commands import run_mirelay
 
 
@@ -96,7 +97,7 @@ async def test_new_data_applies_until_a_result_is_submitted(network, set_epsilon
     await start_session(state := await network.create_account())
     await network.contribute(state)
     state.used_examples_path.unlink()
-    state.new_data_marker_path.touch()
+    await restore_with_new_data(state, state)
     with pytest.raises(InterruptedError):
         await network.contribute(
             state, network.create_options(seed=2), contributor_type=InterruptedContributor

@@ -4,9 +4,11 @@ import math
 from functools import partial
 from unittest.mock import Mock
 
+import numpy as np
 from msgspec.structs import replace
 
 from mirelay.validation.reference_turns import train_reference_turn
+from mirelay.validation.secret_sample import SecretSample
 from tests.validation.offline_chain import ClusterDataset
 from tests.validation.test_stalled_gate import RECIPE, get_gate
 
@@ -66,3 +68,12 @@ def test_upper_bound_covers_the_gate_of_a_larger_dataset():
     arguments = gate.runner, RECIPE, limits, gate.metric, gate.secret_data, gate.parent, 0
     train = partial(train_reference_turn, *arguments, is_longest=True)
     assert train().harm < reference.harm / 2 < train(is_upper_bound=True).harm
+
+
+def test_outliers_do_not_hide_harm_from_the_upper_bound(chain, monkeypatch):
+    """F2236."""
+    harms = np.concatenate([np.full(3, -1e6), np.ones(253)])
+    monkeypatch.setattr(SecretSample, "measure_harms", lambda *_: harms)
+    limits = replace(chain.limits, step_count=2, max_step_count=2)
+    arguments = chain.runner, chain.recipe, limits, chain.metric, chain.secret_data, chain.head, 12
+    assert train_reference_turn(*arguments, is_upper_bound=True).harm == 1

@@ -142,3 +142,15 @@ def test_mean_lacks_the_parameters_and_the_buffer_of_an_undone_turn():
     mean.add_version(Version(2, 1, "", inverted_version=1), create_weights(0, 0, 1))
     assert mean.get_weights().buffers["buffer"] == 1
     assert not mean.get_weights().parameters.any()
+
+
+def test_mean_has_no_negative_variance_after_several_undos():
+    """F2237: versions 2, 3 and 1 are undone in that order."""
+    spec = TensorSpec("buffer", (1,), "float32", TensorRole.BUFFER, is_non_negative=True)
+    manifest, mean = Manifest((spec, MANIFEST.tensors[1])), LineageMean()
+    history = [(None, 1), (None, 100), (None, 1), (None, 100), (2, 100), (3, 100), (1, 1)]
+    for version, (inverted_version, variance) in enumerate(history):
+        tensors = {"weight": DELTA, "buffer": np.float32([variance])}
+        record = Version(version, None, "", inverted_version=inverted_version)
+        mean.add_version(record, Weights.from_tensors(manifest, tensors))
+    assert mean.get_weights().buffers["buffer"] == 1

@@ -88,6 +88,7 @@ def restore_key(file: BinaryIO, new_data: bool, directory: StateDirectory, as_js
         write_file_atomically(directory.new_data_marker_path, b"")
         directory.restore_marker_path.unlink(missing_ok=True)
         directory.nonce_key_path.unlink(missing_ok=True)  # A copy then counts as another machine.
+        directory.load_or_create_nonce_key()
     elif directory.restore_marker_path.exists():
         advice = describe_required_records(directory)
         lines.append(f"The backup has no used examples or exclusions. {advice}")

@@ -1,5 +1,7 @@
 """The mean of a lineage's versions, without the deltas that its inverses have subtracted."""
 
+import numpy as np
+
 from mirelay.protocol.records import Version
 from mirelay.weights.model_weights import RunningMean, Weights
 
@@ -19,6 +21,11 @@ class LineageMean:
             for name, buffer in mean.buffers.items():
                 if buffer.dtype.kind == "f":
                     buffer += share * (weights.buffers[name] - self._parent.buffers[name])
+            # Some of those versions may have replaced the buffer, so too much can be subtracted.
+            for spec in weights.manifest.tensors:
+                if spec.is_non_negative:
+                    buffer = mean.buffers[spec.name]
+                    np.copyto(buffer, weights.buffers[spec.name], where=buffer <= 0)
         self._mean.add_weights(weights)
         self._versions.append(record.version)
         self._parent = weights

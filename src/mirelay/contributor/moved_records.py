@@ -45,14 +45,15 @@ async def require_current_record(
     """
     directory = device.directory
     is_restored = directory.restore_marker_path.exists()
-    if not is_restored and directory.new_data_marker_path.exists():
-        return
+    has_new_data = directory.new_data_marker_path.exists()
     for turn_id in reversed(turn_ids):
         if (submission := (turn := await client.get_turn(turn_id)).submission) is None:
             continue
         if UsedExamples(directory).has_submission(submission.weights_hash):
             return
-        if is_restored or (await client.get_recipe(None)).epsilon is not None:
+        if is_restored or (
+            not has_new_data and (await client.get_recipe(None)).epsilon is not None
+        ):
             origin = "on another machine or from a later state of this directory"
         elif device.is_own_nonce(await _fetch_nonce(client, turn, submission.time_ms)):
             origin = "from a later state or a copy of this directory"

@@ -13,7 +13,7 @@ from mirelay.tasks.metric.metric import Metric
 from mirelay.tasks.task import Dataset, GroupedDataset, Indices
 from mirelay.tasks.training.recipe import RecipeSettings
 from mirelay.tasks.training.recipe_training import run_recipe_step, start_recipe_session
-from mirelay.tasks.training.runner import ModelRunner
+from mirelay.tasks.training.runner import Losses, ModelRunner
 from mirelay.validation.public_checks import measure_delta, shrink_child
 from mirelay.validation.public_limits import GateLimits
 from mirelay.validation.raising_examples import run_without_raising_indices
@@ -25,6 +25,7 @@ from mirelay.weights.segment import encode_turn
 _MAX_POOL_SIZE = 1 << 17
 _FIRST_STEP_SHARE = 1 / 4  # Of `step_count`.
 _HELD_OUT_COUNT = 256
+_OUTLIER_SHARE = 0.05
 _FIRST_EXPONENT = 3  # The stock client trains at least 8 steps if its examples suffice.
 
 _logger = logging.getLogger(__name__)
@@ -102,6 +103,11 @@ def train_reference_turn(
     step_counts = sorted({*powers, limits.step_count, encoded_count} - {0})
     delta, max_harm = None, 0.0
 
+    def average_harms(harms: Losses) -> float:
+        """One outlier whose loss falls could otherwise hide the harm to all other examples."""
+        floor = np.quantile(harms, _OUTLIER_SHARE) if is_upper_bound else -math.inf
+        return float(np.maximum(harms, floor).mean())
+
     def train_examples(indices: Indices) -> None:
         nonlocal delta, max_harm
         samples = [
@@ -120,7 +126,7 @@ def train_reference_turn(
                     child = _encode_child(limits, metric, parent, trained)
                 elif (size := measure_delta(metric, parent, trained)).norm > limits.max_norm:
                     child = shrink_child(limits, parent, trained, size)
-                harm = min(float(sample.measure_harms(child).mean()) for sample in samples)
+                harm = min(average_harms(sample.measure_harms(child)) for sample in samples)
                 max_harm = max(max_harm, harm)
                 if step_count == limits.step_count:
                     delta = trained.parameters - parent.parameters
