@@ -57,6 +57,14 @@ async def test_higher_deposit_stops_the_contributor_until_it_is_accepted(tmp_pat
                     await command
 
 
+async def test_operator_can_require_a_client_after_release_0_4_0(tmp_path):
+    """F2238: that release has client version 3."""
+    async with run_network(tmp_path, window_ms=600_000) as network:
+        await network.operator.change_parameters({"min_client_version": 4}, "")
+        await network.contribute(await network.create_account())
+        assert (await network.client.get_head()).version == 1
+
+
 async def test_outdated_client_is_told_to_upgrade_before_it_queues(tmp_path, monkeypatch):
     async with run_network(tmp_path, has_validator=False, window_ms=60_000) as network:
         state, options = await network.create_account(), network.create_options()

@@ -56,3 +56,11 @@ def test_leader_overrules_a_follower_that_calls_itself_current():
     leader = replace(leader, status=replace(leader.status, lagging_peer_ids=(1, 2)))
     problems = [replica.problem for replica in mark_lagging_followers([leader, *followers])]
     assert problems == [None, "is catching up", "is recovering"]
+
+
+@pytest.mark.parametrize("kinds", ["empty empty empty", "empty empty alone"])
+def test_remedy_for_empty_logs_restarts_every_replica(kinds):
+    """F2235: a replica that keeps running has its earlier keys."""
+    remedy = find_ledger_stop([create_replica(*item) for item in enumerate(kinds.split())]).remedy
+    steps = ["Stop all replicas", "reissue-keys", "a backup", "Start all replicas"]
+    assert sorted(steps, key=remedy.index) == steps

@@ -11,7 +11,7 @@ from mirelay.protocol.types import BlobReference, Hash, Message, Natural, Positi
 
 REPLICA_COUNTS = (1, 3, 5)
 # Increment it with each change to the contributor that an operator may need to require.
-CLIENT_VERSION = 3
+CLIENT_VERSION = 4
 MIN_CLIENT_VERSION = 3  # The first that signs a submission's parent. Part of the rules.
 MAX_PIPELINE_DEPTH = 16
 DEFAULT_PIPELINE_DEPTH = 4

@@ -165,6 +165,15 @@ def add_lags(replicas: list[ReplicaHealth]) -> list[ReplicaHealth]:
     ]
 
 
+def _describe_recovery(source_step: str) -> str:
+    """A replica that keeps running has its earlier keys, and so joins no election."""
+    return (
+        "Stop all replicas and validators. Unless this recovery has done so, run "
+        f"`mirelay network reissue-keys`, and copy each directory to its machine. {source_step} "
+        "Start all replicas, and run `mirelay network accept-restore`."
+    )
+
+
 def find_ledger_stop(replicas: list[ReplicaHealth]) -> LedgerStop | None:
     """Explain why the ledger cannot commit, and name the remedy. Return None if it can."""
     statuses = [replica.status for replica in replicas if replica.status]
@@ -189,21 +198,21 @@ def find_ledger_stop(replicas: list[ReplicaHealth]) -> LedgerStop | None:
             "A replica with a full disk may need free space to start."
         )
     elif empty_count == len(replicas):
-        remedy = "Every log is empty. Restore a backup, after `mirelay network reissue-keys`."
+        remedy = "Every log is empty. " + _describe_recovery("Restore a backup.")
     elif empty_count >= majority_count and not damaged_ids and len(statuses) == len(replicas):
-        remedy = (
-            "A majority of the logs is empty, so the others may lack committed entries. Run "
-            "`mirelay network reissue-keys`. Then restore "
-            "a backup on the empty replicas, or start another one once with "
+        remedy = "A majority of the logs is empty, so the others may lack committed entries. "
+        remedy += _describe_recovery(
+            "Then restore a backup on the empty replicas, or start another one once with "
             "`mirelay replica CONFIG --accept-data-loss`."
         )
     elif damaged_ids and len(statuses) == len(replicas):
         remedy = (
             f"The logs of replicas {damaged_ids} have lost entries. If no leader is elected within "
-            "seconds, no other log is known to have them. Run `mirelay network reissue-keys`. Then "
-            "restore a backup that has them, or start "
-            "each of those replicas once with `mirelay replica CONFIG --accept-data-loss`, which "
-            "continues from the newest remaining log."
+            "seconds, no other log is known to have them. "
+        ) + _describe_recovery(
+            "Then restore a backup that has them, or start each of those replicas once with "
+            "`mirelay replica CONFIG --accept-data-loss`, which continues from the newest "
+            "remaining log."
         )
     elif voter_count < majority_count and any(status.missing_blob_count for status in statuses):
         remedy = (
