@@ -7,10 +7,17 @@ from unittest.mock import Mock
 import numpy as np
 from msgspec.structs import replace
 
-from mirelay.validation.reference_turns import train_reference_turn
+from mirelay.validation.reference_turns import iterate_reference_versions, train_reference_turn
 from mirelay.validation.secret_sample import SecretSample
 from tests.validation.offline_chain import ClusterDataset
 from tests.validation.test_stalled_gate import RECIPE, get_gate
+
+
+class DamagedDataset(ClusterDataset):
+    def load_batch(self, indices):
+        if 7 in indices:
+            raise ValueError("malformed line")
+        return super().load_batch(indices)
 
 
 def measure_harm(chain, secret_data, step_count, max_norm=math.inf, **settings):
@@ -50,14 +57,14 @@ def test_failure_after_step_count_makes_the_turn_incomplete(chain):
 
 def test_unreadable_example_is_omitted(chain):
     """F2231."""
-
-    class DamagedDataset(ClusterDataset):
-        def load_batch(self, indices):
-            if 7 in indices:
-                raise ValueError("malformed line")
-            return super().load_batch(indices)
-
     assert measure_harm(chain, DamagedDataset(2, 1024), 64, learning_rate=2.0) > 1
+
+
+def test_unreadable_example_is_omitted_from_the_references_for_evidence(chain):
+    """F2231: their failure would acquit a backdoor."""
+    limits = replace(chain.limits, step_count=64, max_step_count=64)
+    arguments = chain.runner, chain.recipe, limits, chain.metric, DamagedDataset(2, 1024)
+    assert len([*iterate_reference_versions(*arguments, (chain.head, chain.head), 12)]) >= 3
 
 
 def test_upper_bound_covers_the_gate_of_a_larger_dataset():

@@ -31,7 +31,7 @@ def run_without_raising_examples(
     except Exception:  # A custom task can raise any type.
         indices = select_evaluation_indices(secret_data)
         for weights in versions:
-            indices = _remove_raising_indices(runner, secret_data, weights, indices)
+            indices = remove_raising_indices(runner, secret_data, weights, indices)
         if len(indices) == len(secret_data):
             raise
     return function(create_subset(secret_data, indices))
@@ -50,13 +50,13 @@ def run_without_raising_indices(
     except CancelledError:
         raise
     except Exception:  # A custom task can raise any type.
-        remaining = _remove_raising_indices(runner, secret_data, weights, indices)
+        remaining = remove_raising_indices(runner, secret_data, weights, indices)
         if len(remaining) == len(indices):
             raise
     return function(remaining)
 
 
-def _remove_raising_indices(
+def remove_raising_indices(
     runner: ModelRunner, secret_data: Dataset, weights: Weights, indices: Indices
 ) -> Indices:
     parts = evaluate_parts(partial(runner.compute_losses, weights, secret_data), indices)

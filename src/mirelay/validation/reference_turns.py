@@ -16,7 +16,7 @@ from mirelay.tasks.training.recipe_training import run_recipe_step, start_recipe
 from mirelay.tasks.training.runner import Losses, ModelRunner
 from mirelay.validation.public_checks import measure_delta, shrink_child
 from mirelay.validation.public_limits import GateLimits
-from mirelay.validation.raising_examples import run_without_raising_indices
+from mirelay.validation.raising_examples import remove_raising_indices, run_without_raising_indices
 from mirelay.validation.references import find_output_layer
 from mirelay.validation.secret_sample import SecretSample
 from mirelay.weights.model_weights import FloatArray, Weights
@@ -60,7 +60,8 @@ def iterate_reference_versions(
     with a child after each doubling of the steps. `on_step` is called before every step.
     """
     parent, turn_norm = versions[0], metric.compute_delta_norm(*versions)
-    for indices in _iterate_collections(recipe, limits, secret_data, versions):
+
+    def iterate_children(indices: Indices) -> Iterator[Weights]:
         step_count = math.ceil(_FIRST_STEP_SHARE * limits.step_count)
         with start_recipe_session(
             runner, recipe, parent, secret_data, indices, seed=0, metric=metric
@@ -74,6 +75,17 @@ def iterate_reference_versions(
                 if is_long_enough and metric.compute_delta_norm(parent, child) >= turn_norm:
                     break
                 step_count *= 2
+
+    for indices in _iterate_collections(recipe, limits, secret_data, versions):
+        try:
+            yield from iterate_children(indices)
+        except CancelledError:
+            raise
+        except Exception:  # A custom task can raise any type.
+            remaining = remove_raising_indices(runner, secret_data, parent, indices)
+            if len(remaining) == len(indices):
+                raise
+            yield from iterate_children(remaining)
 
 
 def train_reference_turn(

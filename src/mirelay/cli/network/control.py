@@ -158,8 +158,9 @@ async def revert_version(operator: Operator, version: int, explanation: str) -> 
 def accept_restore(directory: Path, as_json: bool) -> None:
     """Continue on a ledger that has lost entries."""
     advice = (
-        "Before you start the validators, repeat every lost `network` and `mirror` command, such "
-        "as close, revert, undo, exclude, link, fund, set, rotate-secret and replace."
+        "Before you start the validators, repeat every lost `network` and `mirror` command in its "
+        "order, such as revert, undo, exclude, link, fund, set, rotate-secret and replace. Repeat "
+        "a lost close last, once no undo is pending."
     )
     operator = Operator.load(directory)
     print_restore(run_command(operator.accept_restore()), as_json, advice)
