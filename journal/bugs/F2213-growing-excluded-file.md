@@ -1,4 +1,4 @@
-# F2213: an excluded chat log that grew made every turn expire
+# F2213: an excluded chat log that grew made every turn expire (partly fixed)
 
 **Found by** an independent, model-run test of the clients.
 
@@ -8,6 +8,9 @@
 
 **Fix.** An exclusion stores a key for each record, and reads only records with new keys. A plain text of 64 kB or more stores only its windows, which needs no tokenizer. The same log then allowed an accepted turn.
 
-**Cost.** 8 more bytes for each excluded record. The file is still parsed, and `DATA` loaded again, after each change, as for a growing file that is not excluded.
+**Cost.** 8 more bytes for each excluded record. The file is still parsed after each change.
 
-**Test.** `test_growing_excluded_file_is_not_tokenized_again` in `tests/contributor/test_exclusion_contents.py`.
+**Still open.** Each new record makes the contributor load `DATA` again. With 6,000 usable conversations, that took about 20 s, and the only turn in 230 s was not submitted.
+Deferring the new records to the next turn would avoid it, but would publish a text that the user copies into an excluded file during a turn. That is worse, so it was not tried.
+
+**Test.** `test_growing_excluded_file_is_not_tokenized_again` in `tests/contributor/test_exclusion_contents.py`. `test_unrelated_excluded_record_causes_no_load_during_a_turn` is expected to fail.

@@ -3,7 +3,7 @@
 import gzip
 import json
 import random
-from unittest.mock import Mock, create_autospec
+from unittest.mock import AsyncMock, Mock, create_autospec
 
 import pytest
 from blake3 import blake3
@@ -16,6 +16,7 @@ from mirelay.contributor.decision_contents import refresh_selection
 from mirelay.contributor.selections import get_record_key, update_review
 from mirelay.contributor.state import StateDirectory
 from mirelay.contributor.turn_examples import TurnExampleCheck
+from mirelay.contributor.worker import Worker
 from mirelay.protocol.types import BlobReference
 from mirelay.tasks.chat.reader import ChatReader
 from mirelay.tasks.data.selection import EXAMPLE_ID_BYTES, DataSelection, Exclusion, Review
@@ -211,6 +212,31 @@ def test_growing_excluded_file_is_not_tokenized_again(chat, state, root, monkeyp
     refresh_selection(state, chat, root, is_partial=True)
     assert sum(len(call.args[1]) for call in check_text.call_args_list) <= len(texts[-1])
     assert list_excluded_items(chat, root.parent) == {b"first.md", b"last.md"}
+
+
+@expect_failure("F2213: each new fingerprint makes the contributor load all of DATA")
+async def test_unrelated_excluded_record_causes_no_load_during_a_turn(chat, state, root):
+    records = [{"text": create_text(seed, 1)} for seed in range(3)]
+    write_records(root / "used.jsonl", records[0])
+    write_records(root / "log.jsonl", records[1])
+    confirm_selection(state, chat, root, exclude=["log.jsonl"])
+    worker, check = AsyncMock(_is_reload_unfinished=False), TurnExampleCheck(state, chat, root)
+    worker._get_example_check.return_value = check
+    worker.trainer = Mock(selection=check.refresh_selection(), data_stamps=frozenset())
+    worker.trainer.read_data_stamps.return_value = frozenset()
+    worker.run_computation.side_effect = lambda function: function()
+    write_records(root / "log.jsonl", *records[1:])
+    await Worker.refresh_dataset(worker, ignores_new_files=True)
+    assert worker.trainer.load_dataset.call_count == 0
+
+
+def test_selection_with_a_scan_time_opens(chat, state, root):
+    """F2199 replaced `label_scan_ns`."""
+    (root / "a.txt").write_text(create_text(0, 1))
+    confirm_selection(state, chat, root, exclude=["a.txt"])
+    path = state.path / f"selection-{get_record_key(root)}.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"label_scan_ns": 1}))
+    assert refresh_selection(state, chat, root).exclude_patterns == {b"a.txt"}
 
 
 @expect_failure("F2197: no archive or binary document is unpacked")

@@ -56,6 +56,7 @@ class _SelectionFile(StateFile, frozen=True):
     origin: Origin | None = None  # Version 0.4.0 stored none.
     link_paths: frozenset[bytes] = frozenset()
     label_scan_keys: bytes = b""
+    label_scan_ns: int = 0  # Unused. Files from before F2199 have it, and must still open.
 
 
 class _ReviewFile(StateFile, frozen=True):
