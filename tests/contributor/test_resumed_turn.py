@@ -49,6 +49,7 @@ async def test_exclusion_ends_the_retries_of_a_submission(workspace):
     path = write_photos(workspace.root / "cat/Kids", [2]) / "2.jpg"
     worker = await workspace.start_turn()
     worker.key, worker.client.submit_request = None, AsyncMock(side_effect=retry_for_ever)
+    worker.device.create_nonce = lambda: "0" * 32
     result = EncodedTurn(1, "a" * 64, (b"delta",), "b" * 64, pack_ids(path))
     submission = Contributor.submit_result(worker, MagicMock(), result)
     with pytest.raises(SelfCheckError):
