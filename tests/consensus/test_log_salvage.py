@@ -1,5 +1,7 @@
-"""A salvage keeps every entry that precedes the damaged pages of a log (F2180, F2181)."""
+"""A salvage keeps every entry that precedes the damaged pages of a log (F2180 and later)."""
 
+import errno
+import os
 import random
 import sqlite3
 from contextlib import closing
@@ -167,6 +169,108 @@ def test_leaf_pages_of_a_damaged_log_yield_a_prefix_of_it(tmp_path, seed):
     damage_file(path, generator)
     prefix = list(log_files._read_leaf_prefix(path))
     assert prefix == entries[: len(prefix)]
+
+
+@pytest.mark.parametrize("copied_count", [0, 5])
+def test_salvaged_state_matches_a_copy_that_a_read_error_shortened(
+    tmp_path, monkeypatch, copied_count
+):
+    path, entries = tmp_path / "log.sqlite", [Entry(i, 1, bytes(900)) for i in range(1, 41)]
+    with closing(SqliteLogStore(path)) as store:
+        store.write(LogWrite(HardState(1, commit_index=40), tuple(entries)))
+    clear_page(path, 2)
+    counts = iter([40, copied_count])
+    monkeypatch.setattr(
+        log_files, "_read_leaf_prefix", lambda path: (entry for entry in entries[: next(counts)])
+    )
+    log_files.salvage_database(path)
+    with closing(SqliteLogStore(path)) as store:
+        assert not store.was_damaged
+        assert store.load_hard_state().commit_index == store.get_last_index() == copied_count
+    assert read_log_loss(path).commit_index == 40
+
+
+def test_commit_index_above_the_last_index_is_salvaged(tmp_path):
+    path = tmp_path / "log.sqlite"
+    log_files.install_database(log_files.build_database(path, HARD_STATE, ENTRIES[:5]), path)
+    with closing(SqliteLogStore(path)) as store:
+        assert store.was_damaged
+        assert read_all_entries(store) == ENTRIES[:5]
+        assert store.load_hard_state().commit_index <= 5
+    assert read_log_loss(path).commit_index == HARD_STATE.commit_index
+
+
+def inject_read_errors(monkeypatch, path, sector_offset, success_count=0):
+    """As in Linux, a read that starts before the sector returns a short count."""
+    pread, inode = os.pread, path.stat().st_ino
+
+    def read_with_errors(descriptor, size, offset):
+        nonlocal success_count
+        if os.fstat(descriptor).st_ino == inode and offset <= sector_offset < offset + size:
+            success_count -= 1
+            if success_count < 0:
+                if offset == sector_offset:
+                    raise OSError(errno.EIO, os.strerror(errno.EIO))
+                size = sector_offset - offset
+        return pread(descriptor, size, offset)
+
+    monkeypatch.setattr(os, "pread", read_with_errors)
+
+
+@pytest.mark.parametrize("is_checkpointed", [False, True])
+def test_unreadable_wal_sector_keeps_committed_entries_and_no_replaced_one(
+    tmp_path, monkeypatch, is_checkpointed
+):
+    path, wal_path = tmp_path / "log.sqlite", tmp_path / "log.sqlite-wal"
+    entries = [Entry(index, 1, bytes(900)) for index in range(1, 41)]
+    with closing(SqliteLogStore(tmp_path / "source.sqlite")) as store:
+        store.write(LogWrite(HardState(1, commit_index=20), tuple(entries[:30])))
+        store.checkpoint()
+        store.write(LogWrite(HardState(1, commit_index=25), tuple(entries[30:])))
+        commit_offset = Path(f"{store.path}-wal").stat().st_size
+        store.write(LogWrite(HardState(2, commit_index=25), (Entry(26, 2, b"next"),)))
+        wal_path.write_bytes(Path(f"{store.path}-wal").read_bytes())
+        if is_checkpointed:
+            store.checkpoint()
+        path.write_bytes(store.path.read_bytes())
+    for offset in range(0, wal_path.stat().st_size, 512):
+        with monkeypatch.context() as patch:
+            inject_read_errors(patch, wal_path, offset)
+            prefix = list(log_files._read_leaf_prefix(path))
+        assert prefix == entries[: min(len(prefix), 25)]
+        if not is_checkpointed:
+            assert len(prefix) == (20 if offset < commit_offset else 25)
+
+
+@pytest.mark.parametrize("success_count", range(8))
+def test_intermittent_read_error_selects_no_replaced_entry(tmp_path, monkeypatch, success_count):
+    path = tmp_path / "log.sqlite"
+    entries = [Entry(index, 1, b"%04d" % index * 750) for index in range(1, 6)]
+    with closing(SqliteLogStore(path)) as store:
+        store.write(LogWrite(HardState(1), tuple(entries)))
+        store.checkpoint()
+        old_content = path.read_bytes()
+        stale_offset = old_content.index(entries[-1].payload) // PAGE_BYTES * PAGE_BYTES
+        entries[-1] = Entry(5, 2, b"next" * 750)
+        store.write(LogWrite(HardState(2), (entries[-1],)))
+    content = path.read_bytes()
+    path.write_bytes(content + old_content[stale_offset:][:PAGE_BYTES])
+    clear_page(path, 1)
+    offset = content.index(b"next") // PAGE_BYTES * PAGE_BYTES
+    inject_read_errors(monkeypatch, path, offset, success_count)
+    prefix = list(log_files._read_leaf_prefix(path))
+    assert prefix == entries[: len(prefix)]
+
+
+@pytest.mark.parametrize("bit_index", range(8))
+def test_salvage_ignores_the_reserved_byte_count_of_the_header(tmp_path, bit_index):
+    path, entries = write_random_log(
+        tmp_path, random.Random(0), has_wal=False, replacement_probability=0.3
+    )
+    content = bytearray(path.read_bytes())
+    content[20] ^= 1 << bit_index
+    path.write_bytes(content)
+    assert read_salvaged_entries(path) == entries
 
 
 @expect_failure("F2180: without the freelist and the last entry, a leaf may be a free page")

@@ -5,6 +5,7 @@ import itertools
 import sqlite3
 from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -171,6 +172,13 @@ def sync_database(path: Path) -> None:
 
 def build_database(path: Path, hard_state: HardState, entries: Iterable[Entry]) -> Path:
     """Durably write a complete log beside `path`, and return its temporary path."""
+    return _build_database(path, lambda last_index, last_term: hard_state, entries)
+
+
+def _build_database(
+    path: Path, create_hard_state: Callable[[int, int], HardState], entries: Iterable[Entry]
+) -> Path:
+    """`create_hard_state` receives the index and term of the last entry that was written."""
     temporary_path = _append_suffix(path, ".new")
     remove_database(temporary_path)
     with ExitStack() as cleanup:
@@ -180,7 +188,9 @@ def build_database(path: Path, hard_state: HardState, entries: Iterable[Entry]) 
                 connection.execute("BEGIN")
                 log_format.create_tables(connection)
                 tail = log_format.append_entries(connection, LogTail(), entries)
-                log_format.write_state(connection, hard_state, tail)
+                last_entries = log_format.read_entries(connection, max(tail.index, 1))
+                last_term = max((entry.term for entry in last_entries), default=0)
+                log_format.write_state(connection, create_hard_state(tail.index, last_term), tail)
                 connection.execute("COMMIT")
         except sqlite3.Error as error:
             raise LogWriteError(f"cannot create log {path}: {error}") from error
@@ -216,21 +226,32 @@ def _read_tree_prefix(path: Path) -> Generator[Entry, None, None]:
                 next_index += 1
 
 
-def _has_stored_tail(pages: LogPages) -> bool:
-    """Return whether the chained rows end in the entry that the state row names."""
-    tails = (tail for _, tail in log_format.select_chained_entries(pages.read_rows()))
-    last_tail = max(tails, key=lambda tail: tail.index, default=LogTail())
+def _read_current_checksums(pages: LogPages) -> list[bytes]:
+    """Return the checksums of the prefix that, by the state row, has no replaced entry."""
+    checksums = [tail.checksum for _, tail in log_format.select_chained_entries(pages.read_rows())]
     for _, checksum, data in itertools.takewhile(lambda row: row[0] <= 1, pages.read_rows()):
         with suppress(LogCorruptionError):
-            return log_format.decode_state(checksum, data)[1] == last_tail
-    return False
+            hard_state, tail = log_format.decode_state(checksum, data)
+            if pages.has_unreadable_frame:
+                # A checkpoint may have stored later entries. No commit replaces a committed one.
+                has_tail = checksums[tail.index - 1 : tail.index] == [tail.checksum]
+                return checksums[: hard_state.commit_index] if has_tail else []
+            return checksums if checksums[-1:] == [tail.checksum] else []
+    return []
 
 
 def _read_leaf_prefix(path: Path) -> Generator[Entry, None, None]:
-    """Replaced entries on free pages have valid checksums, so those pages must be excluded."""
+    """Replaced entries on free or outdated pages have valid checksums, and must be excluded."""
     with suppress(OSError), open_log_pages(path) as pages:
-        if pages.has_freelist or _has_stored_tail(pages):
-            yield from (entry for entry, _ in log_format.select_chained_entries(pages.read_rows()))
+        entries = log_format.select_chained_entries(pages.read_rows())
+        if pages.has_freelist and not pages.has_unreadable_frame:
+            yield from (entry for entry, _ in entries)
+            return
+        # After a read error, this pass can continue on a free page that the first one skipped.
+        for checksum, (entry, tail) in zip(_read_current_checksums(pages), entries, strict=False):
+            if tail.checksum != checksum:
+                return
+            yield entry
 
 
 def _select_valid_prefix(path: Path) -> tuple[_PrefixReader, int, int]:
@@ -280,11 +301,13 @@ def complete_salvage(path: Path) -> None:
 
 def salvage_database(path: Path) -> Path:
     """Replace `path` by its valid prefix, and return the new path of the damaged file."""
-    read_prefix, last_index, last_term = _select_valid_prefix(path)
+    read_prefix, _, _ = _select_valid_prefix(path)
     stored_state, loss = _read_damaged_state(path)
-    hard_state = create_salvaged_state(stored_state, last_index, last_term)
+    # After an intermittent read error, this pass yields another number of entries.
     with closing(read_prefix(path)) as entries:
-        temporary_path = build_database(path, hard_state, itertools.islice(entries, last_index))
+        temporary_path = _build_database(
+            path, partial(create_salvaged_state, stored_state), entries
+        )
     record_log_loss(path, loss)
     names = (_append_suffix(path, f".damaged-{number}") for number in itertools.count(1))
     damaged_path = next(name for name in names if not name.exists())

@@ -23,15 +23,22 @@ _PARSE_ERRORS = (IndexError, struct.error)
 
 
 class LogPages:
-    """The pages of a database, as of the last commit in its write-ahead log."""
+    """The pages of a database, as of the last readable commit in its write-ahead log."""
 
     def __init__(self, descriptor: int, wal_descriptor: int | None) -> None:
         self._descriptor = descriptor
-        self._frames = {} if wal_descriptor is None else _index_wal_frames(wal_descriptor)
+        self._frames: dict[int, tuple[int, int]] = {}
+        # If True, a commit after the readable frames may have replaced any of the rows.
+        self.has_unreadable_frame = False
+        try:
+            if wal_descriptor is not None:
+                for frames in _read_wal_commits(wal_descriptor):
+                    self._frames.update(frames)
+        except OSError:
+            self.has_unreadable_frame = True
         self._page_count = os.fstat(descriptor).st_size // _PAGE_BYTES + 1
         header = self._read_page(1)
         has_header = header.startswith(_HEADER_PREFIX)
-        self._usable_bytes = _PAGE_BYTES - (header[20] if has_header else 0)
         self._free_page_numbers = self._read_freelist(header) if has_header else None
 
     @property
@@ -54,9 +61,8 @@ class LogPages:
         """Missing and unreadable bytes are zeros."""
         location = self._descriptor, (page_number - 1) * _PAGE_BYTES
         descriptor, offset = self._frames.get(page_number, location)
-        for _ in range(READ_ATTEMPT_COUNT):
-            with suppress(OSError):
-                return os.pread(descriptor, _PAGE_BYTES, offset).ljust(_PAGE_BYTES, b"\0")
+        with suppress(OSError):
+            return _read_bytes(descriptor, _PAGE_BYTES, offset).ljust(_PAGE_BYTES, b"\0")
         return bytes(_PAGE_BYTES)
 
     def _read_freelist(self, header: bytes) -> set[int] | None:
@@ -92,7 +98,7 @@ class LogPages:
 
     def _read_record(self, page: bytes, offset: int, size: int) -> bytes:
         """Return at most `size` bytes from `offset` and from the cell's overflow pages."""
-        usable_bytes = self._usable_bytes
+        usable_bytes = _PAGE_BYTES  # No log reserves bytes, whatever its unverified header states.
         max_local_bytes, min_local_bytes = usable_bytes - 35, (usable_bytes - 12) * 32 // 255 - 23
         if size <= max_local_bytes:
             return page[offset : offset + size]
@@ -128,15 +134,30 @@ def _read_varint(data: bytes, offset: int) -> tuple[int, int]:
     raise IndexError(f"the varint at offset {offset} exceeds 8 bytes")
 
 
-def _index_wal_frames(descriptor: int) -> dict[int, tuple[int, int]]:
-    """Return `descriptor` and the offset of each page's last committed content, by page number."""
-    header = os.pread(descriptor, _WAL_HEADER_BYTES, 0)
+def _read_bytes(descriptor: int, size: int, offset: int) -> bytes:
+    """Return fewer than `size` bytes only at the end of the file, or raise `OSError`."""
+    data, error_count = b"", 0
+    while len(data) < size:  # `pread` also returns a short count before an unreadable sector.
+        try:
+            if not (chunk := os.pread(descriptor, size - len(data), offset + len(data))):
+                break
+            data += chunk
+        except OSError:
+            error_count += 1
+            if error_count == READ_ATTEMPT_COUNT:
+                raise
+    return data
+
+
+def _read_wal_commits(descriptor: int) -> Iterator[dict[int, tuple[int, int]]]:
+    """Yield, for each commit, `descriptor` and the offset of each of its pages, by page number."""
+    header = _read_bytes(descriptor, _WAL_HEADER_BYTES, 0)
     if len(header) < _WAL_HEADER_BYTES or (byte_order := _WAL_BYTE_ORDERS.get(header[:4])) is None:
-        return {}
+        return
     checksum = _extend_wal_checksum((0, 0), header[:24], byte_order)
-    committed_frames, pending_frames = {}, {}
+    pending_frames = {}
     offset, frame_bytes = _WAL_HEADER_BYTES, _FRAME_HEADER_BYTES + _PAGE_BYTES
-    while len(frame := os.pread(descriptor, frame_bytes, offset)) == frame_bytes:
+    while len(frame := _read_bytes(descriptor, frame_bytes, offset)) == frame_bytes:
         page_number, committed_page_count, salt, *stored = struct.unpack_from(">II8sII", frame)
         content = frame[:8] + frame[_FRAME_HEADER_BYTES:]
         checksum = _extend_wal_checksum(checksum, content, byte_order)
@@ -144,10 +165,9 @@ def _index_wal_frames(descriptor: int) -> dict[int, tuple[int, int]]:
             break
         pending_frames[page_number] = descriptor, offset + _FRAME_HEADER_BYTES
         if committed_page_count:
-            committed_frames.update(pending_frames)
-            pending_frames.clear()
+            yield pending_frames
+            pending_frames = {}
         offset += frame_bytes
-    return committed_frames
 
 
 def _extend_wal_checksum(

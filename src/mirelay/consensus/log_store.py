@@ -222,6 +222,10 @@ class SqliteLogStore:
                 index, self._term_starts = prefix.tail.index, prefix.term_starts
             self._index_terms(index, log_format.read_entries(connection, index + 1))
             check_tail(log_format.read_tail(connection, self._last_index), tail)
+            if (commit_index := self._hard_state.commit_index) > tail.index:
+                raise LogCorruptionError(
+                    f"commit index {commit_index} exceeds the last index {tail.index}"
+                )
             if index == 0:
                 check_structure(connection)
             # The file header has no checksum. Flipped bits there can make the file read-only.
