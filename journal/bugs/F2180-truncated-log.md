@@ -37,6 +37,6 @@ Of 1,505 random logs with truncations, zeros, noise and flipped bits, about half
 
 **What remains.** If the header or the freelist is lost together with an entry or the state row, only the tree counts, which can give nothing. A single replica never replaces an entry, so the scan would be safe there, but the salvage does not know the number of replicas.
 
-**Test.** `tests/consensus/test_log_salvage.py`, whose last test is expected to fail.
+**Test.** `tests/consensus/test_log_salvage.py`, where the test of a lost header and last page is expected to fail.
 
 **Ruled out.** `backup create` refuses a damaged log, and names the file and the damage. That is intended, because such a backup would silently lack committed entries. A copy of `data/` keeps everything.

@@ -171,7 +171,7 @@ def test_leaf_pages_of_a_damaged_log_yield_a_prefix_of_it(tmp_path, seed):
     assert prefix == entries[: len(prefix)]
 
 
-@pytest.mark.parametrize("copied_count", [0, 5])
+@pytest.mark.parametrize("copied_count", [0, 5, 40])
 def test_salvaged_state_matches_a_copy_that_a_read_error_shortened(
     tmp_path, monkeypatch, copied_count
 ):
@@ -179,7 +179,7 @@ def test_salvaged_state_matches_a_copy_that_a_read_error_shortened(
     with closing(SqliteLogStore(path)) as store:
         store.write(LogWrite(HardState(1, commit_index=40), tuple(entries)))
     clear_page(path, 2)
-    counts = iter([40, copied_count])
+    counts = iter([40, 3, 40, copied_count])  # Two attempts, each of which counts and copies.
     monkeypatch.setattr(
         log_files, "_read_leaf_prefix", lambda path: (entry for entry in entries[: next(counts)])
     )
@@ -280,3 +280,20 @@ def test_salvage_keeps_entries_after_the_loss_of_the_header_and_the_last_page(tm
         store.write(LogWrite(HARD_STATE, tuple(ENTRIES)))
     path.write_bytes(bytes(PAGE_BYTES) + path.read_bytes()[PAGE_BYTES:-PAGE_BYTES])
     assert read_salvaged_entries(path)
+
+
+@expect_failure("F2203: without the tail that the state row names, any entry may be a replaced one")
+def test_salvage_keeps_entries_after_a_partial_checkpoint_and_a_wal_read_error(
+    tmp_path, monkeypatch
+):
+    path, wal_path = tmp_path / "log.sqlite", tmp_path / "log.sqlite-wal"
+    entries = tuple(Entry(index, 1, bytes(900)) for index in range(1, 41))
+    with closing(SqliteLogStore(tmp_path / "source.sqlite")) as store:
+        store.write(LogWrite(HardState(1, commit_index=20), entries[:30]))
+        store.checkpoint()
+        old_content = store.path.read_bytes()
+        store.write(LogWrite(HardState(1, commit_index=30), entries[30:]))
+        wal_path.write_bytes(Path(f"{store.path}-wal").read_bytes())
+    path.write_bytes(store.path.read_bytes()[: 3 * PAGE_BYTES] + old_content[3 * PAGE_BYTES :])
+    inject_read_errors(monkeypatch, wal_path, 0)
+    assert list(log_files._read_leaf_prefix(path))

@@ -301,13 +301,16 @@ def complete_salvage(path: Path) -> None:
 
 def salvage_database(path: Path) -> Path:
     """Replace `path` by its valid prefix, and return the new path of the damaged file."""
-    read_prefix, _, _ = _select_valid_prefix(path)
     stored_state, loss = _read_damaged_state(path)
-    # After an intermittent read error, this pass yields another number of entries.
-    with closing(read_prefix(path)) as entries:
-        temporary_path = _build_database(
-            path, partial(create_salvaged_state, stored_state), entries
-        )
+    create_hard_state = partial(create_salvaged_state, stored_state)
+    for _ in range(READ_ATTEMPT_COUNT):
+        read_prefix, expected_index, _ = _select_valid_prefix(path)
+        with closing(read_prefix(path)) as entries:
+            temporary_path = _build_database(path, create_hard_state, entries)
+        # A new read error shortens the copy, and the other reader may then reach further.
+        with read_snapshot(temporary_path) as connection:
+            if log_format.read_state(connection)[1].index >= expected_index:
+                break
     record_log_loss(path, loss)
     names = (_append_suffix(path, f".damaged-{number}") for number in itertools.count(1))
     damaged_path = next(name for name in names if not name.exists())
