@@ -6,8 +6,12 @@ import pytest
 
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
+from mirelay.contributor import account
+from mirelay.contributor.challenges import challenge_turn
+from mirelay.contributor.state import StateDirectory
 from mirelay.operator import administration
-from mirelay.protocol.commands import SetPaused
+from mirelay.protocol.commands import OpenChallenge, SetPaused
+from tests.contributor.network import BALANCE, run_network
 from tests.end_to_end.test_replication import kill_replicas
 from tests.support.commands import get_error_message, run_mirelay_json
 from tests.support.networks import run_replicas
@@ -55,3 +59,33 @@ def test_command_that_fails_after_its_commit_names_the_entry(tmp_path, monkeypat
         )
         assert run_mirelay_json("network", "parameters", *options)["window_ms"] == 60000, message
     assert "No majority answered. Before that, a request of this command was committed" in message
+
+
+async def raise_outage(*arguments):
+    raise NetworkUnavailableError("No replica answered.")
+
+
+@pytest.mark.parametrize("method_name", ["get_ledger", "get_turn"])
+async def test_challenge_names_its_commit_after_an_outage(tmp_path, monkeypatch, method_name):
+    async with run_network(tmp_path, window_ms=600_000) as network:
+        await network.contribute(await network.create_account())
+        challenger = await network.create_account("challenger")
+        async with challenger.create_client() as client:
+            monkeypatch.setattr(client, method_name, raise_outage)
+            with pytest.raises(NetworkUnavailableError, match="committed at ledger index"):
+                await challenge_turn(client, challenger.load_key(), OpenChallenge(1, BALANCE, ""))
+
+
+async def test_join_names_its_commit_after_an_outage(start_network, tmp_path, monkeypatch):
+    network = await start_network(1)
+    monkeypatch.setattr(account, "fetch_account_status", raise_outage)
+    voucher = network.operator.issue_voucher(100)
+    with pytest.raises(NetworkUnavailableError, match="voucher was committed"):
+        await account.join_network(StateDirectory(tmp_path / "account"), network.invite, voucher)
+
+
+async def test_accept_restore_names_its_commit_after_an_outage(start_network, monkeypatch):
+    network = await start_network(1)
+    monkeypatch.setattr(administration, "commit_reissued_keys", raise_outage)
+    with pytest.raises(NetworkUnavailableError, match="acceptance was committed"):
+        await network.operator.accept_restore()

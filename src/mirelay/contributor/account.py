@@ -6,6 +6,7 @@ import msgspec
 
 from mirelay.client.base_client import DEFAULT_TIMEOUT_S
 from mirelay.client.confirmed_reads import confirm_current_view
+from mirelay.client.errors import report_commit_on_outage
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.overviews import fetch_conclusive_overview
 from mirelay.contributor.pay_forecast import PayForecast, forecast_pay, load_collection_size
@@ -67,12 +68,14 @@ async def join_network(
         genesis = await client.get_genesis()  # A wrong invite must not claim the directory.
     directory.initialize(invite)
     directory.save_task(genesis.task)
-    if voucher is not None:
-        key = directory.load_key()
-        async with directory.create_client() as client:
-            client.retry_policy.is_contributor = True
-            await redeem_voucher(client, key, voucher)
-    return await fetch_account_status(directory)
+    if voucher is None:
+        return await fetch_account_status(directory)
+    key = directory.load_key()
+    async with directory.create_client() as client:
+        client.retry_policy.is_contributor = True
+        await redeem_voucher(client, key, voucher)
+    with report_commit_on_outage("Before that, the redemption of the voucher was committed."):
+        return await fetch_account_status(directory)
 
 
 async def fetch_stall(directory: StateDirectory, timeout_s: float) -> Stall | None:

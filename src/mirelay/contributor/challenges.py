@@ -2,7 +2,7 @@
 
 import contextlib
 
-from mirelay.client.errors import NetworkUnavailableError
+from mirelay.client.errors import NetworkUnavailableError, report_commit_on_outage
 from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.state import StateFile
 from mirelay.protocol import events
@@ -30,7 +30,15 @@ async def challenge_turn(
     client: NetworkClient, key: SigningKey, request: OpenChallenge
 ) -> ChallengeResult:
     receipt = await client.submit_request(key, request)
-    (entry,) = await client.get_ledger(receipt.ledger_index, 1)
+    with report_commit_on_outage(
+        f"The challenge was committed at ledger index {receipt.ledger_index}, and is settled "
+        "without this process. Repeat the command to obtain the verdict."
+    ):
+        return await _wait_for_result(client, key, receipt.ledger_index)
+
+
+async def _wait_for_result(client: NetworkClient, key: SigningKey, index: int) -> ChallengeResult:
+    (entry,) = await client.get_ledger(index, 1)
     # An entry has at most one request of each signer.
     challenge = next(
         event.challenge
@@ -39,13 +47,8 @@ async def challenge_turn(
         and event.challenge.account_id == key.public_key
     )
     while (closed := _find_verdict(entry, challenge.challenge_id)) is None:
-        try:
+        with report_commit_on_outage(f"Challenge {challenge.challenge_id} is open."):
             entry = await _wait_for_entry(client, entry.index + 1)
-        except NetworkUnavailableError as error:
-            raise NetworkUnavailableError(
-                f"Challenge {challenge.challenge_id} is open and will be settled without this "
-                f"process, which cannot obtain the verdict: {error}"
-            ) from error
     turn = await client.get_turn(challenge.turn_id)
     award = (await client.get_parameters(turn.parameters_revision)).challenge_award
     net_credits = {True: award, False: -challenge.bond, None: 0}[closed.is_upheld]

@@ -4,6 +4,7 @@ import secrets
 
 from msgspec.structs import replace
 
+from mirelay.client.errors import report_commit_on_outage
 from mirelay.client.links import resolve_link
 from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.account import AccountStatus, fetch_account_status, join_network
@@ -18,6 +19,8 @@ async def join_by_link(
 ) -> AccountStatus:
     """Repeating the call is harmless."""
     status = await join_network(directory, await resolve_link(link), voucher)
+    if voucher is not None:  # Its redemption has registered the account.
+        return status
     async with directory.create_client() as client:
         if await _is_registered(client, status.account.account_id):
             return status
@@ -30,7 +33,8 @@ async def join_by_link(
             token.create_request(status.account.account_id), nonce=secrets.token_hex()
         )
         await client.submit_request(directory.load_key(), request)
-    return await fetch_account_status(directory)
+    with report_commit_on_outage("Before that, the sponsored deposit was committed."):
+        return await fetch_account_status(directory)
 
 
 async def _is_registered(client: NetworkClient, account_id: str) -> bool:

@@ -12,7 +12,7 @@ from msgspec.structs import asdict
 from mirelay.client.base_client import DEFAULT_TIMEOUT_S
 from mirelay.client.checkpoint_file import CheckpointFile
 from mirelay.client.confirmed_reads import confirm_current_view
-from mirelay.client.errors import NetworkUnavailableError
+from mirelay.client.errors import NetworkUnavailableError, report_commit_on_outage
 from mirelay.client.generation_file import GenerationFile
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.restores import Restore, detect_restore, find_restored_urls
@@ -224,8 +224,12 @@ class Operator:
 
     async def _record_restore(self) -> None:
         async with self.create_client(uses_checkpoint=False) as client:
-            await client.submit_request(self.key, AcceptRestore())
-            await commit_reissued_keys(client, self.key, self.directory)
+            receipt = await client.submit_request(self.key, AcceptRestore())
+            with report_commit_on_outage(
+                f"Before that, the acceptance was committed at ledger index {receipt.ledger_index}."
+                " Repeat the command to complete it."
+            ):
+                await commit_reissued_keys(client, self.key, self.directory)
 
     def issue_voucher(
         self, amount: int, *, is_sponsored: bool = False, serial: str | None = None
