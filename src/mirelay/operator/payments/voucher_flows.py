@@ -77,8 +77,8 @@ class VoucherFlows:
     def compute_charges(self, payments: Iterable[Payment]) -> dict[str, Counter[str]]:
         """Charge each paid credit of a voucher to one account. Index by account, then by serial.
 
-        The payee bears it up to its own share, and then the voucher's other holders do. The operator
-        bears the part of a reward that this history lacks, because nobody can withdraw it.
+        The payee bears it up to its own share, and then the voucher's other holders do.
+        The operator bears the part of a reward that this history lacks.
         """
         paid: dict[str, Counter[str]] = defaultdict(Counter)
         # Format 2 ignored losses, so a redeemer's rows can exceed its share without any restore.
