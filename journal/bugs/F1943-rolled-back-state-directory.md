@@ -27,10 +27,18 @@ machine got a copy of the whole directory, or the record was deleted, `--new-dat
 
 An independent, model-run test of this fix found that a backup with the marker of `--new-data` was never refused. The marker now excuses only submissions under another key.
 
-**Still open.** That test also showed two cases for which no fix was built: a record that returns while `contribute` runs, and a start that reaches only a lagging replica.
-Both need the comparison before each turn, with a majority's view. Without `epsilon`, a second machine with the same data looks like one with other data, because the ledger must not have the ids of examples.
+That test also showed that a record could return while `contribute` waited, and that a start could reach only a lagging replica. The comparison now also runs at each call,
+after the leader's reply and beside the preparation, so no deposit is locked yet and the slot has no further request. There it refuses only a submission under the directory's own key, so that a waiting second machine still takes over.
+A start that no majority confirmed keeps the marker of `key restore`, and repeats its whole comparison before each ticket and call until its first submission. It costs two reads per call.
+Waiting for a majority's status was rejected by argument: a device that reaches one replica can take turns. Simulated cheaters skip the comparison, because they repeat a weights hash.
+
+That alone failed on the real programs, because a called device stays prepared during a pause. So the process remembers the submission that it last found, and requires it in the record, without a request,
+when it starts a session and before it saves a result. Otherwise it withdraws, which costs nothing.
+
+**Still open.** A resumed turn is compared only at the start, with any replica's view, because a wait would lose the turn.
+Without `epsilon`, a second machine with the same data looks like one with other data, because the ledger must not have the ids of examples.
 A backup by 0.4.0 has no key. Only the latest submission is compared, so another machine's hides a rollback. Comparing the earlier ones too is untried, and
 costs a search for each. Also under `epsilon`, the comparison misses an upload that never became a submission, and a second machine that is already running.
 
 **Tests.** `contributor/test_privacy_terms.py::test_outdated_record_stops_private_turns`, and in `contributor/test_key_backup.py`,
-`test_state_directory_from_an_earlier_backup_refuses_its_outdated_record` and the next four. The last two are expected to fail.
+`test_state_directory_from_an_earlier_backup_refuses_its_outdated_record` and the tests after it that name F1943. The last is expected to fail.

@@ -15,12 +15,15 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from mirelay.cli import sessions
 from mirelay.cli.sessions import Session
+from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.key_backup import KeyBackupError, decode_backup, encode_backup
 from mirelay.contributor.moved_records import require_moved_decisions
 from mirelay.contributor.requirements import Limits
 from mirelay.contributor.selections import load_records
 from mirelay.contributor.state import StateDirectory, StateError
+from mirelay.protocol.commands import JoinQueue, SubmitTurn
 from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.tokens import Invite
 from mirelay.storage.keys import KeyFileError
@@ -289,7 +292,6 @@ async def test_backup_from_after_a_restore_with_new_data_is_refused(tmp_path):
             await start_session(network, backup)
 
 
-@expect_failure("F1943: only a start compares the record, and with any replica's view")
 async def test_record_that_returns_after_the_start_is_refused(tmp_path):
     async with run_network(tmp_path) as network:
         state = await network.create_account()
@@ -301,6 +303,57 @@ async def test_record_that_returns_after_the_start_is_refused(tmp_path):
         with contextlib.suppress(StateError):
             await network.contribute(state)
         assert len((await network.get_account(state)).turn_ids) == 2
+
+
+@pytest.mark.parametrize("has_ticket", [False, True])
+async def test_unconfirmed_start_repeats_its_comparison(network, monkeypatch, has_ticket):
+    """F1943: the start's view lacks the old machine's turn, as that of a lagging replica does."""
+    state, restored = await network.create_account(), StateDirectory(network.directory / "restored")
+    restored.restore_key(state.load_key(), state.load_invite())
+    monkeypatch.setattr(sessions, "confirm_current_view", AsyncMock(side_effect=TimeoutError))
+    with restored.lock_device() as device:
+        session = Session(device, network.create_options().data_path, None, Limits())
+        await session.verify_contribution(None)
+        await network.contribute(state)
+        if has_ticket:
+            await network.client.submit_request(state.load_key(), JoinQueue(400))
+        with pytest.raises(StateError, match="turn 1 on another machine"):
+            await session.take_turns(1, None, allow_battery=True, as_json=True)
+    assert restored.restore_marker_path.exists()
+    assert (await network.get_account(state)).turn_ids == (1,)
+
+
+async def test_new_data_ends_without_a_reply_to_the_submission(network, monkeypatch):
+    """F2227"""
+    submit_request = NetworkClient.submit_request
+
+    async def drop_submission_reply(client, key, request, **options):
+        receipt = await submit_request(client, key, request, **options)
+        if isinstance(request, SubmitTurn):
+            await asyncio.Event().wait()
+        return receipt
+
+    await restore_with_new_data(state := await network.create_account(), state)
+    monkeypatch.setattr(NetworkClient, "submit_request", drop_submission_reply)
+    assert (await network.contribute(state))[0].submission is not None
+    assert not state.new_data_marker_path.exists()
+
+
+async def test_record_that_returns_during_a_turn_is_refused(network):
+    """F1943: the turn is withdrawn at no cost, and the next start is refused too."""
+
+    async def restore_record():
+        state.used_examples_path.write_bytes(outdated_record)
+
+    await network.contribute(state := await network.create_account())
+    outdated_record = state.used_examples_path.read_bytes()
+    await network.contribute(state)
+    with pytest.raises(StateError, match="replaced or deleted during this run"):
+        await network.contribute(state, network.create_options(before_step=restore_record))
+    turn = await network.wait_for_turn(3)
+    assert (turn.submission, turn.settlement.reason_code) == (None, "withdrawn")
+    with pytest.raises(StateError, match="turn 2 from a later state"):
+        await start_session(network, state)
 
 
 @expect_failure("F1943: only the account's latest submission is compared")

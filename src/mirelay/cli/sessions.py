@@ -94,6 +94,7 @@ class Session:
         self._display = ActivityDisplay()
         self._agreed_deposit: int | None = None
         self._has_pending_turn = False
+        self._has_unconfirmed_start = False
         self._is_training = False  # The pending turn is not submitted yet.
         # They run beside `take_turns`.
         self.watchers: list[Callable[[Contributor], Coroutine[Any, Any, None]]] = []
@@ -157,11 +158,13 @@ class Session:
             convert_output_errors(),
             self._create_client(allows_unconfirmed_start=True) as client,
         ):
+            self._has_unconfirmed_start = True
             # One attempt: a lease may be running, and one replica suffices for a turn.
             with contextlib.suppress(OutdatedViewError, TimeoutError):
                 await asyncio.wait_for(
                     confirm_current_view(client, timeout_s=0), _CONFIRMATION_TIMEOUT_S
                 )
+                self._has_unconfirmed_start = False
             if client.needs_confirmation and not await has_pending_turn(client, self._account_id):
                 await client.require_confirmation()
             if not client.needs_confirmation:
@@ -171,7 +174,8 @@ class Session:
             account = await client.get_account_or_empty(self._account_id)
             await self._require_moved_records(client)
             # `check` keeps it, because the old machine may take further turns.
-            self._device.directory.restore_marker_path.unlink(missing_ok=True)
+            if not self._has_unconfirmed_start:
+                self._device.directory.restore_marker_path.unlink(missing_ok=True)
             record_absent_decisions(self._device.directory)
             await infer_shown_guarantee(self._device.directory, client, account.turn_ids)
             deposit = (await client.get_parameters()).deposit
@@ -255,6 +259,7 @@ class Session:
             print_receipt = ReceiptPrinter(as_json, display.print_output)
             contributor = Contributor(client, self._device, options, print_receipt)
             contributor.expects_pending_turn = self._has_pending_turn
+            contributor.has_unconfirmed_start = self._has_unconfirmed_start
             activity = ContributorActivity(contributor)
             restrict_suspension(lambda: not contributor.core.needs_heartbeats)
             try:

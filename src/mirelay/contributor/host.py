@@ -12,6 +12,7 @@ from typing import Any
 
 from msgspec import UNSET
 
+from mirelay.client.concurrency import run_concurrently
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.frozen_blobs import fetch_frozen_blobs
 from mirelay.client.network_client import NetworkClient
@@ -21,6 +22,7 @@ from mirelay.contributor.check.link_probe import measure_uplink
 from mirelay.contributor.check.resources import require_resources
 from mirelay.contributor.core import ContributorCore
 from mirelay.contributor.effect_runner import EffectRunner
+from mirelay.contributor.moved_records import require_current_record, require_retained_submission
 from mirelay.contributor.pacing import TurnBudget
 from mirelay.contributor.pay_forecast import round_example_count
 from mirelay.contributor.privacy_terms import require_shown_guarantee
@@ -80,6 +82,7 @@ class Contributor(Worker):
         self.upload_progress: tuple[int, int] | None = None  # Stored and total bytes.
         self.is_too_slow = False  # For `turn_timeout_ms`, by its latest measurements.
         self.expects_pending_turn = False
+        self.has_unconfirmed_start = False  # It may have compared the record with a stale replica.
         self._runner = EffectRunner(self.core, self._execute_effect)
         self._on_receipt = on_receipt
         self._max_deposit = 0
@@ -159,6 +162,7 @@ class Contributor(Worker):
 
     async def start_session(self, turn: Turn) -> TurnBudget:
         self._saved_hash = None
+        require_retained_submission(self.device)
         await self.refresh_dataset(ignores_new_files=True)  # Indexing could outlast the turn.
         terms, head = await self.fetch_terms(turn), self.head_tracker.head
         _logger.info("Turn %d starts on weights %s.", turn.turn_id, head.weights_hash)
@@ -244,7 +248,7 @@ class Contributor(Worker):
         await self.send_if_allowed(
             result.example_ids, lambda: self.client.submit_request(self.key, request)
         )
-        self.device.directory.new_data_marker_path.unlink(missing_ok=True)
+        self._remove_restore_markers()
 
     async def withdraw_turn(self, turn_id: int, cause: WithdrawalCause) -> None:
         await self.client.submit_request(self.key, WithdrawTurn(turn_id, cause))
@@ -314,10 +318,28 @@ class Contributor(Worker):
         # Only another machine of the account can have submitted one.
         return [item for item in ids if (await self.client.get_turn(item)).submission is None]
 
+    async def _require_current_record(self) -> None:
+        """After a poll, every read is at least as recent as the leader's reply."""
+        account = await self.client.get_account(self.key.public_key)
+        await require_current_record(
+            self.device,
+            self.client,
+            account.turn_ids,
+            allows_other_machines=not self.has_unconfirmed_start,
+        )
+
+    def _remove_restore_markers(self) -> None:
+        """Call this once the ledger has a submission of this directory."""
+        self.has_unconfirmed_start = False
+        self.device.directory.new_data_marker_path.unlink(missing_ok=True)
+        self.device.directory.restore_marker_path.unlink(missing_ok=True)
+
     async def _request_ticket(self) -> bool:
         if turn_ids := await self._fetch_unseen_turn_ids():
             self.core.add_unreported_turns(turn_ids)
             return False
+        if self.has_unconfirmed_start:  # A refusal then precedes the wait in the queue.
+            await self._require_current_record()
         if self.has_trainer:  # Exhausted data then ends the run before a wait in the queue.
             await self.load_trainer()
         elif self.core.has_frozen_layers:  # Their download can outlast a call.
@@ -326,6 +348,13 @@ class Contributor(Worker):
         return await join_queue(self.client, self.key, self._max_deposit)
 
     async def _prepare_training(self) -> None:
+        """The comparison is concurrent, so that its round trips do not delay the turn."""
+        operations = [self._load_and_measure()]
+        if self.core.turn is None:  # A refusal would lose an assigned turn.
+            operations.append(self._require_current_record())
+        await run_concurrently(operations)
+
+    async def _load_and_measure(self) -> None:
         if not self.core.has_known_turn_ids:
             await self._fetch_unseen_turn_ids()
         # The ticket may have another machine's limit. This raises if the deposit exceeds its own.
@@ -405,6 +434,7 @@ class Contributor(Worker):
 
     async def _check_and_save(self, turn: Turn, result: EncodedTurn) -> EncodedTurn:
         def save_result() -> None:
+            require_retained_submission(self.device)  # A new entry would hide a rollback.
             # Before the submission, which can be accepted while this process is stopped.
             self.used_examples.add_submission(
                 turn.parent_version + 1, result.weights_hash, result.example_ids, self._saved_hash
@@ -432,6 +462,9 @@ class Contributor(Worker):
         # The ledger gives a voided turn its next ticket, so `_request_ticket` does not find it.
         for reported_id in (*await self._fetch_unseen_turn_ids(turn_id), turn_id):
             self._on_receipt(turn := await self.client.get_turn(reported_id))
+        # A poll that shows the submission cancels `submit_result`.
+        if turn.submission and self.used_examples.has_submission(turn.submission.weights_hash):
+            self._remove_restore_markers()
         return turn
 
     async def _report_settlement(self, turn_id: int) -> Turn:

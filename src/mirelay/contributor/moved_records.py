@@ -36,12 +36,17 @@ def require_moved_decisions(directory: StateDirectory) -> None:
 
 
 async def require_current_record(
-    device: Device, client: NetworkClient, turn_ids: Sequence[int]
+    device: Device,
+    client: NetworkClient,
+    turn_ids: Sequence[int],
+    *,
+    allows_other_machines: bool = False,
 ) -> None:
     """The record is current if it has the latest submission among the account's `turn_ids`.
 
     It may lack that of another machine, which has other data, except after `key restore` and under
-    `epsilon`, where an example would spend its budget again.
+    `epsilon`, where an example would spend its budget again. `allows_other_machines` drops both
+    exceptions.
     """
     directory = device.directory
     is_restored = directory.restore_marker_path.exists()
@@ -50,18 +55,33 @@ async def require_current_record(
         if (submission := (turn := await client.get_turn(turn_id)).submission) is None:
             continue
         if UsedExamples(directory).has_submission(submission.weights_hash):
+            device.recorded_weights_hash = submission.weights_hash
             return
-        if is_restored or (
-            not has_new_data and (await client.get_recipe(None)).epsilon is not None
+        if not allows_other_machines and (
+            is_restored
+            or (not has_new_data and (await client.get_recipe(None)).epsilon is not None)
         ):
             origin = "on another machine or from a later state of this directory"
-        elif device.is_own_nonce(await _fetch_nonce(client, turn, submission.time_ms)):
+        elif submission.weights_hash not in device.foreign_weights_hashes and device.is_own_nonce(
+            await _fetch_nonce(client, turn, submission.time_ms)
+        ):
             origin = "from a later state or a copy of this directory"
         else:
+            device.foreign_weights_hashes.add(submission.weights_hash)
             return
         raise StateError(
             f"This account has submitted turn {turn_id} {origin}, and its examples are not "
             f"recorded here. {_describe_remedy(directory)}"
+        )
+
+
+def require_retained_submission(device: Device) -> None:
+    """Detect, without a request, a record that was replaced since `require_current_record`."""
+    directory, weights_hash = device.directory, device.recorded_weights_hash
+    if weights_hash is not None and not UsedExamples(directory).has_submission(weights_hash):
+        raise StateError(
+            f"{directory.used_examples_path} was replaced or deleted during this run, and the "
+            f"examples of an earlier turn are not recorded here. {_describe_remedy(directory)}"
         )
 
 

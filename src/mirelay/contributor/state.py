@@ -244,6 +244,10 @@ class Device:
         lock_status = (directory.path / "lock").stat()
         self._lock_identity = f"{lock_status.st_ino} {lock_status.st_mtime_ns}"
         self._nonce_key = directory.load_or_create_nonce_key()
+        # Of the account's latest submission that `require_current_record` found in the record.
+        self.recorded_weights_hash: str | None = None
+        # Of submissions under another nonce key. It saves repeated searches of the ledger.
+        self.foreign_weights_hashes: set[str] = set()
 
     @property
     def device_id(self) -> str:

@@ -88,6 +88,9 @@ class StrategyContributor(ActorContributor):
         await self.wait_for_slot(LAST_MOMENT_SHARE * self._slot_ms)
         await super().submit_result(turn, result)
 
+    async def _require_current_record(self) -> None:
+        """A strategy can repeat a `weights_hash`, whose entry a later turn then replaces."""
+
     async def _run_strategy(self, time_limit_ms: float) -> Weights:
         trainer = self.trainer
         context = StrategyContext(

@@ -71,6 +71,9 @@ class UntrainedContributor(ActorContributor):
     async def load_trainer(self) -> None:
         pass
 
+    async def _require_current_record(self) -> None:
+        """It uses no examples, and its turns repeat a `weights_hash`."""
+
     async def measure_practice_budget(self) -> None:
         pass
 
