@@ -9,6 +9,7 @@
 **Fix.** A challenge's reference turn is encoded at every length, also beyond one epoch. That overstates honest harm, which is wrong for a gate, but safe for a forfeit.
 Making every challenge after a rotation inconclusive would have protected the turns that a rotation is meant to expose, and the state does not record when it happened.
 
-**Cost.** A challenge that finds harm trains `max_step_count` steps. With few bits and few secret examples, its limit can be too high to overturn anything.
+**Cost.** A challenge that finds harm trains `max_step_count` steps. On the photo preset `micro`, with one thread, each of its tests took about 70 s.
+With few bits and few secret examples, its limit may be as high as in F2176. Two attempts did not show that: at 0.6 bits and 1,100 examples, a turn that multiplied the loss by 2.9 still forfeited.
 
 **Test.** `validation/test_reference_turns.py::test_upper_bound_covers_the_gate_of_a_larger_dataset`

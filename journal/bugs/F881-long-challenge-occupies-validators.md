@@ -20,3 +20,6 @@ It still moves if its validator is offline or reports no progress.
 **Remaining case.** With 2% of a core for each validator, a challenge took 72 s, over its timeout of 69 s, and two of three validators ran it.
 One of them also reported no progress for 15 s. A challenge now goes to no third validator while two still renew it, which `test_very_long_challenge_leaves_one_validator_for_audits` shows.
 With only two validators both can run it, because a slow one must be replaceable. The test of a new leader is still expected to fail.
+
+**Without evidence.** Such a challenge trains too, since it needs a [reference turn](F2232-rotation-to-fewer-examples.md). An independent, model-run test saw all three validators run its confirmation.
+Every challenge and confirmation now has the longer timeout and the limit of two validators. The test that expected the short timeout without evidence expects the long one, to the millisecond as before.

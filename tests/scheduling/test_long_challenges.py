@@ -1,11 +1,12 @@
-"""A challenge with evidence can train for longer than `gate_timeout_ms`, on one validator."""
+"""A challenge can train for longer than `gate_timeout_ms`, on one validator."""
 
 import pytest
 
-from mirelay.protocol import commands
+from mirelay.protocol import commands, events
+from mirelay.protocol.records import UnconfirmedFinding
 from mirelay.scheduling.jobs import JobTable
 from tests.scheduling.harness import Harness
-from tests.scheduling.test_jobs import poll_for_job
+from tests.scheduling.test_jobs import HARM, poll_for_job
 
 GATE_TIMEOUT_MS, TURN_DURATION_MS, START_MS = 2000, 1000, 10_000
 
@@ -19,7 +20,7 @@ def open_challenge(evidence):
     return harness.state
 
 
-@pytest.mark.parametrize(("evidence", "turn_count"), [("trigger", 32), ("", 0)])
+@pytest.mark.parametrize(("evidence", "turn_count"), [("trigger", 32), ("", 32)])
 def test_renewed_challenge_moves_only_after_its_timeout(evidence, turn_count):
     table = JobTable(open_challenge(evidence))
     assert poll_for_job(table, 0, START_MS) == "challenge-1"
@@ -56,3 +57,18 @@ def test_very_long_challenge_leaves_one_validator_for_audits():
     # The third validator takes over once one of the two has stopped.
     table.record_poll(job_ids.index("challenge-1"), "challenge-1", time_ms + 4000)
     assert poll_for_job(table, job_ids.index(None), time_ms + 4000) == "challenge-1"
+
+
+def test_very_long_confirmation_leaves_one_validator_for_audits():
+    state = open_challenge("")
+    state.apply_event(events.ChallengeSupported(1, 1, UnconfirmedFinding(0, HARM, state.time_ms)))
+    table, job_ids = JobTable(state), [None, None, None]
+    for time_ms in range(START_MS, START_MS + 100 * TURN_DURATION_MS, 1000):
+        for index, job_id in enumerate(job_ids):
+            if job_id is None:
+                job_ids[index] = poll_for_job(table, index, time_ms)
+            else:
+                table.record_poll(index, job_id, time_ms)
+        if time_ms <= START_MS + 32 * TURN_DURATION_MS:
+            assert job_ids.count(None) >= 2
+    assert job_ids.count("confirmation-challenge-1") == 2

@@ -37,6 +37,7 @@ _MAX_VOIDED_TURN_COUNT = 16  # In one entry.
 # In turn durations. The reference turns of a challenge take up to 8 at the calibrated speed.
 _TRAINING_TIMEOUT_TURN_COUNT = 32
 _ALL_KINDS = tuple(JobKind)
+_CHALLENGE_KINDS = JobKind.CHALLENGE, JobKind.CONFIRMATION
 
 
 @dataclass(slots=True)
@@ -156,7 +157,7 @@ class JobTable:
         runner_count = sum(
             time_ms - item < _VALIDATOR_TIMEOUT_MS for item in job_state.renewal_times_ms.values()
         )
-        if job.kind is JobKind.CHALLENGE and runner_count >= _MAX_CHALLENGE_RUNNER_COUNT:
+        if job.kind in _CHALLENGE_KINDS and runner_count >= _MAX_CHALLENGE_RUNNER_COUNT:
             return False
         indexes = self.list_online_validators(time_ms) | {validator_index}
         if suspicion := _get_unconfirmed_finding(job):
@@ -230,7 +231,7 @@ class JobTable:
         for job_state in self._job_states.values():
             terms = self._state.get_terms(job_state.job.turn)
             timeout_ms = terms.gate_timeout_ms
-            if _may_train(job_state.job):
+            if job_state.job.kind in (*_CHALLENGE_KINDS, JobKind.STEERING):  # These may train.
                 timeout_ms += _TRAINING_TIMEOUT_TURN_COUNT * terms.turn_duration_ms
             is_overdue = time_ms - job_state.changed_ms > timeout_ms
             is_claimed = job_state.validator_index is not None
@@ -246,11 +247,6 @@ class JobTable:
 
 def _get_audit_block(turn: Turn) -> int:
     return turn.parent_version // _AUDIT_BLOCK_SIZE
-
-
-def _may_train(job: Job) -> bool:
-    has_evidence = job.kind is JobKind.CHALLENGE and bool(job.challenge and job.challenge.evidence)
-    return has_evidence or job.kind is JobKind.STEERING
 
 
 def _get_unconfirmed_finding(job: Job) -> UnconfirmedFinding | None:

@@ -160,7 +160,7 @@ def accept_restore(directory: Path, as_json: bool) -> None:
     advice = (
         "Before you start the validators, repeat every lost `network` and `mirror` command in its "
         "order, such as revert, undo, exclude, link, fund, set, rotate-secret and replace. Repeat "
-        "a lost close last, once no undo is pending."
+        "a lost close last, once the validators run and no undo is pending."
     )
     operator = Operator.load(directory)
     print_restore(run_command(operator.accept_restore()), as_json, advice)
