@@ -77,7 +77,7 @@ The five replacements were lost, and written again. Each shows its bug at b5408f
 | Bug | Why the original stops | The replacement |
 |---|---|---|
 | F1761 | Steering keeps the factor at 2. | Starts the stock clients after 48 versions at the latest, and requires a new version. |
-| F1766 | The gate refuses the harmful version. | Causes the refusals with random labels. Any exit before a client's twelfth failure is the bug. |
+| F1766 | The gate refuses the harmful version. | Causes the refusals with random labels. An exit of a client before the next version is the bug. |
 | F1709 | The gate refuses another account's copies. | Has their authors submit them again. |
 | F1776 | The padded requests are refused. | Shrinks the padding until they are accepted. |
 | F1840 | Offline, `init` requires the cache's list of files. | Writes that list. |

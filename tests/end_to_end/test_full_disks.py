@@ -88,8 +88,10 @@ async def test_failed_write_is_not_attributed_only_to_space(tmp_path, monkeypatc
         await network.client.get_head()
         with monkeypatch.context() as patch:
             patch.setattr(log_format, "write_state", Mock(side_effect=error))
-            with pytest.raises(NetworkUnavailableError):
-                await network.client.submit_request(key, request, timeout_s=1)
+            async with asyncio.timeout(TIMEOUT_S):
+                while "cannot write log" not in caplog.text:
+                    with pytest.raises(NetworkUnavailableError):
+                        await network.client.submit_request(key, request, timeout_s=1)
         await network.client.submit_request(key, request)
     assert "full, over a quota, or failing: cannot write log" in caplog.text
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import json
+from unittest.mock import Mock
 
 import pytest
 from aiohttp import web
@@ -189,6 +190,17 @@ async def test_resending_a_pending_request_needs_no_quota(network, monkeypatch, 
     monkeypatch.setattr(Proposer, "enqueue_request", lambda *arguments: None)  # It never commits.
     outcomes = [(await network.endpoints[0].exchange(request)).outcome for _ in range(3)]
     assert outcomes == ["outcome_unknown"] * 3
+
+
+async def test_request_is_charged_by_its_stored_size(network):
+    """F1776: the ledger escapes each newline, so these take 2 KiB instead of 1."""
+    key = (await network.add_contributor()).key
+    network.quotas.ledger_writes = quota = Mock()
+    text = json.dumps({"type": "leave_queue", "nonce": "a"}) + "\n" * 900
+    message = key.sign_text(network.invite.network_id, Purpose.REQUEST, text)
+    await network.client.submit_request(key, commands.JoinQueue())
+    reply = await network.endpoints[0].exchange(format_request("POST", "/v1/requests", message))
+    assert (reply.outcome, quota.charge_quota.call_args.args[1]) == ("ok", 2)
 
 
 async def test_holder_keeps_priority_beside_any_number_of_calls(network):
