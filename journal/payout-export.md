@@ -100,7 +100,7 @@ same payments, 31 were refused with their cause, and one had no rows. Exponents 
 10,000 entries with 5,000 encrypted withdrawals took 0.8 s.
 
 **Limits.** A restore returns paid rewards to the pool, which pays them again for other turns. Refusing that would leave honest work
-unpaid, so the operator bears it, and the command reports the amount. That needs rows that name their rewards ([F2233](bugs/F2233-lost-rewards-are-withheld.md)). The same holds for a challenger's share of a deposit that came from a voucher that was
+unpaid, so the operator bears it, and the command reports the amount. The same holds for a challenger's share of a deposit that came from a voucher that was
 redeemed again. An omitted row cannot be told from an unpaid one, so only its unchanged `payment_id` protects it.
 
 ## Spreadsheets

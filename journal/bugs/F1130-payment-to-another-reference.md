@@ -34,7 +34,7 @@ The restored disks are the same whether the lost turns were paid out, or the net
 Once such a reward is confirmed and withdrawn, an export can only exceed the pool or withhold it from an honest account. Withholding was built, and broke 18 tests.
 
 Only the operator could shrink the pool in time, by giving the paid files to `accept-restore`, before which no validator with reissued keys works. That was not built. It needs a new ledger command, and helps neither with `--keep-keys` nor after an unnoticed rollback.
-The export prints the amount ([F2233](F2233-lost-rewards-are-withheld.md)), so the operator can subtract it from the next funding.
+It would also have to credit the payees, because the export already deducts the same amount from their next withdrawals. The export prints that amount, so the operator can subtract it from the next funding.
 
 **The last attempt** withheld from a batch as much as the paid files exceed the ledger. Both expected failures then passed, and 18 earlier tests failed, because honest accounts were no longer paid what they had withdrawn.
 
@@ -42,7 +42,7 @@ The export prints the amount ([F2233](F2233-lost-rewards-are-withheld.md)), so t
 The ledger, the paid files and the copies in `operator/payouts/` are equal, since 0.3.0 wrote no serial outside the lost entries. B must get nothing in the first history and everything in the second.
 
 **Nor for the pool.** A restored ledger does not know how much was paid from the lost entries, and after an unnoticed rollback not even that any are lost. It reserves the returned rewards for new turns before an export reads any paid file.
-The export can then only pay those confirmed rewards, which exceeds the funding, or leave honest work unpaid. It pays them, and reports the excess, which the operator can subtract from the next funding.
+The export can then only pay those confirmed rewards, which exceeds the funding, or leave honest work unpaid. It pays them, and reports the excess of each account, which the operator can subtract from the next funding.
 
 **Untried.** For the pool, it is the new ledger command above. For the voucher, a restore from before the upgrade could suspend the vouchers of 0.3.0, as [F22](F22-keyless-vouchers.md) does for keyless ones.
 Vouchers have no date, so that would end all unredeemed ones, and the operator who replaces them could tell the two histories apart no better than the export.

@@ -13,7 +13,7 @@ from mirelay.operator.payments.payout_files import (
     encode_payments,
     load_payments,
 )
-from mirelay.operator.payments.payouts import MAX_REWARDS_PER_ROW, WithdrawalTotals, compute_batch
+from mirelay.operator.payments.payouts import WithdrawalTotals, compute_batch
 from mirelay.protocol import commands, events
 from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.records import Outcome, PayoutBatch
@@ -68,12 +68,6 @@ class PayoutDriver(LedgerDriver):
             self.report_gate(turn_id, GateDecision.ACCEPT if challenger else GateDecision.REJECT)
             if challenger:
                 self.report_challenge(self.start_challenge(turn_id, challenger), is_upheld=True)
-
-    def earn_reward(self, key):
-        self.send(OPERATOR, commands.FundPool(MAX_REWARD))
-        self.redeem_voucher(key, DEPOSIT, is_sponsored=True)
-        self.report_audit(self.complete_turn(key))
-        self.advance_time(WINDOW_MS)
 
     def _start_window(self):
         self.send(OPERATOR, commands.FundPool(MAX_REWARD))
@@ -349,6 +343,7 @@ def test_pool_is_not_paid_out_twice(driver):
     assert driver.payment_system.paid_totals.total() <= MAX_REWARD
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F2233: no row names its turns")
 def test_new_turn_is_paid_after_a_restore_has_lost_a_paid_one(driver):
     driver.send(OPERATOR, commands.FundPool(2 * MAX_REWARD))
     for _ in range(2):
@@ -359,93 +354,6 @@ def test_new_turn_is_paid_after_a_restore_has_lost_a_paid_one(driver):
         driver.withdraw_credits(FIRST, MAX_REWARD)
         driver.pay_batch()
     assert driver.payment_system.paid_totals.total() == 2 * MAX_REWARD
-
-
-@pytest.mark.parametrize("lost_entry_count", [1, 2, 3], ids=["balance", "window", "audit"])
-def test_reward_that_survives_a_restore_is_paid_once(driver, lost_entry_count):
-    driver.earn_reward(FIRST)
-    driver.withdraw_credits(FIRST, MAX_REWARD)
-    assert driver.pay_batch() == [MAX_REWARD, 0, 0]
-    driver.roll_back_ledger(len(driver.entries) - lost_entry_count)
-    driver.advance_time(1)  # The turn settles in an entry with another hash.
-    driver.report_audit(1)
-    driver.advance_time(WINDOW_MS)
-    assert driver.get_balance(FIRST) == MAX_REWARD
-    driver.withdraw_credits(FIRST, MAX_REWARD)
-    assert driver.pay_batch() == [0, 0, 0]
-
-
-def test_new_rewards_go_to_their_references_after_a_paid_one_was_lost(driver):
-    def withdraw_reward(reference):
-        driver.earn_reward(FIRST)
-        driver.withdraw_credits(FIRST, MAX_REWARD, reference)
-
-    withdraw_reward("a")
-    entry_count = len(driver.entries)
-    withdraw_reward("b")
-    driver.pay_batch()
-    driver.roll_back_ledger(entry_count)
-    driver.advance_time(1)
-    withdraw_reward("b")
-    withdraw_reward("a")
-    export = driver.export_batch()
-    amounts = {item.payout_reference: item.amount for item in export.payments}
-    assert amounts == {"a": MAX_REWARD, "b": MAX_REWARD}
-    assert (export.overpaid_amounts, export.lost_reward_amount) == ({}, MAX_REWARD)
-
-
-def test_row_does_not_name_a_reward_that_was_lost_as_a_bond(driver):
-    driver.earn_reward(FIRST)
-    entry_count = len(driver.entries)
-    driver.lose_bond(FIRST)
-    driver.earn_reward(FIRST)
-    driver.withdraw_credits(FIRST, MAX_REWARD)
-    assert driver.pay_batch() == [MAX_REWARD, 0, 0]
-    driver.roll_back_ledger(entry_count)  # It returns the first reward, which was never paid.
-    driver.withdraw_credits(FIRST, MAX_REWARD)
-    assert driver.pay_batch() == [MAX_REWARD, 0, 0]
-
-
-@pytest.mark.parametrize("is_award_first", [False, True])
-def test_award_from_paid_rewards_is_not_paid_again(driver, is_award_first):
-    for _ in range(DEPOSIT // MAX_REWARD):
-        driver.earn_reward(FIRST)
-    while driver.get_sponsored_balance(FIRST):  # They would be forfeited first.
-        driver.forfeit_deposit(FIRST)
-    driver.redeem_voucher(THIRD, BOND)
-    entry_count = len(driver.entries)
-    for is_award in (is_award_first, not is_award_first):
-        driver.roll_back_ledger(entry_count)
-        if is_award:
-            driver.forfeit_deposit(FIRST, THIRD)
-            assert driver.get_balance(THIRD) == BOND + DEPOSIT // 2
-        for key in (FIRST, THIRD):
-            driver.withdraw_credits(key, driver.get_balance(key) or 1)
-        driver.pay_batch()
-    assert driver.payment_system.paid_totals.total() == DEPOSIT + BOND
-
-
-def test_row_with_many_rewards_fits_a_spreadsheet_cell_and_is_paid_once(driver):
-    for _ in range(MAX_REWARDS_PER_ROW + 1):
-        driver.earn_reward(FIRST)
-    entry_count, amount = len(driver.entries), driver.get_balance(FIRST)
-    driver.withdraw_credits(FIRST, amount)
-    (payment,) = driver.export_batch().payments
-    assert len(payment.vouchers) == MAX_REWARDS_PER_ROW
-    payment = replace(payment, vouchers=dict.fromkeys(payment.vouchers, 10**9))
-    assert len(encode_payments(driver.state.network_id, [payment])) < 32_767
-    assert driver.pay_batch() == [amount, 0, 0]
-    driver.roll_back_ledger(entry_count)
-    driver.withdraw_credits(FIRST, amount)
-    assert driver.pay_batch() == [0, 0, 0]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F2225: the row names no reward")
-def test_new_turn_is_paid_after_a_restore_has_lost_one_that_format_2_paid(driver):
-    row = Payment(1, "pay-01", FIRST.public_key, MAX_REWARD, "payee", {}, format_version=2)
-    driver.earn_reward(FIRST)
-    driver.withdraw_credits(FIRST, MAX_REWARD)
-    assert sum_by_account(driver.export_batch(2, [row]).payments) == {FIRST.public_key: MAX_REWARD}
 
 
 def test_redeemer_of_a_smaller_replacement_bears_only_its_amount(driver):

@@ -52,8 +52,8 @@ def export_entries(
 def accept_restored_ledger(directory: StateDirectory, as_json: bool) -> None:
     """Continue on a ledger that has lost entries which this directory saw."""
     advice = (
-        "`mirelay status` shows the balance and the turns that remain. Credits that were paid out "
-        "and have returned to your balance are not paid again."
+        "`mirelay status` shows the balance and the turns that remain. What you were paid for lost "
+        "entries is deducted from your next withdrawals."
     )
     print_restore(run_command(accept_restore(directory)), as_json, advice)
 

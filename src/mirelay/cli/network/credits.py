@@ -135,11 +135,6 @@ async def write_payouts(
         f"{account_id}. They are never due again: if they are unpaid, pay their original rows."
         for account_id, amount in export.unlisted_amounts.items()
     ]
-    if export.lost_reward_amount:
-        lines.append(
-            f"You paid {export.lost_reward_amount:,} credits of rewards that the restored ledger "
-            "lacks. No account is charged for them."
-        )
     return export, lines
 
 

@@ -36,7 +36,7 @@ class Payment(msgspec.Struct, frozen=True):
     account_id: str
     amount: int
     payout_reference: str
-    vouchers: dict[str, int]  # By serial: the part of `amount` that a voucher or reward funded.
+    vouchers: dict[str, int]  # By serial: the part of `amount` that the voucher funded.
     format_version: int = FORMAT_VERSION
 
 

@@ -1,7 +1,7 @@
 """What the operator owes: each account's withdrawals, minus the payments that are charged to it.
 
-A payment names the vouchers and rewards that funded it. That part is charged to the accounts that
-hold their credits in the current ledger, and the rest to the payee. Nothing is stored in the
+A payment names the vouchers that funded it. That part is charged to the accounts that hold
+the voucher's credits in the current ledger, and the rest to the payee. Nothing is stored in the
 ledger or in the operator directory, because a restore can roll back both
 (journal/payout-export.md).
 """
@@ -16,14 +16,11 @@ from blake3 import blake3
 
 from mirelay.operator.administration import Operator
 from mirelay.operator.payments.payout_files import Payment, PayoutError, load_payments, take_credits
-from mirelay.operator.payments.voucher_flows import VoucherFlows, is_reward_serial
+from mirelay.operator.payments.voucher_flows import VoucherFlows
 from mirelay.protocol import events
 from mirelay.protocol.entries import GENESIS_INDEX, LedgerEntry
 from mirelay.protocol.payout_references import ReferenceReader
 from mirelay.protocol.signing import SigningKey
-
-# Spreadsheets truncate a cell at 32,767 characters. A row's older rewards are charged to its payee.
-MAX_REWARDS_PER_ROW = 1000
 
 
 class PayoutExport(msgspec.Struct, frozen=True):
@@ -32,7 +29,6 @@ class PayoutExport(msgspec.Struct, frozen=True):
     overpaid_amounts: dict[str, int]  # By account: its charges in excess of its withdrawals.
     # By account: credits of recorded batches that count as paid, but are in no paid file.
     unlisted_amounts: dict[str, int] = {}
-    lost_reward_amount: int = 0  # Paid rewards that the ledger lacks, and no account is charged.
 
 
 class WithdrawalTotals:
@@ -49,7 +45,7 @@ class WithdrawalTotals:
 
     def add_entry(self, entry: LedgerEntry) -> None:
         for event, next_event in itertools.zip_longest(entry.events, entry.events[1:]):
-            self.vouchers.add_event(event, next_event, entry.hash)
+            self.vouchers.add_event(event, next_event)
             match event:
                 case events.CreditsWithdrawn(account_id, amount, text):
                     reference = self._reader.open_reference(account_id, text)
@@ -91,32 +87,25 @@ def compute_batch(
     _require_next_number(number, totals, paid_payments)
     unlisted_amounts = _compute_unlisted_amounts(totals, paid_payments)
     voucher_charges = totals.vouchers.compute_charges(paid_payments)
-    charges = _sum_charges(voucher_charges, paid_payments)
-    lost_reward_amount = sum(payment.amount for payment in paid_payments) - charges.total()
-    charges += unlisted_amounts
+    charges = _sum_charges(voucher_charges, paid_payments) + unlisted_amounts
     paid_ids = {payment.payment_id for payment in paid_payments}
     paid_by_reference = _sum_by_reference(network_id, totals, paid_payments)
     withdrawn = Counter({key: amounts.total() for key, amounts in totals.by_reference.items()})
     payments = []
     for account_id, due_amount in sorted((withdrawn - charges).items()):
-        unpaid = _subtract_paid(totals.vouchers.withdrawn[account_id], voucher_charges[account_id])
-        rewards = Counter({key: unpaid[key] for key in unpaid if is_reward_serial(key)})
-        vouchers = unpaid - rewards
+        vouchers = _subtract_paid(
+            totals.vouchers.withdrawn[account_id], voucher_charges[account_id]
+        )
         references = totals.by_reference[account_id]
         shares = take_credits(_subtract_paid(references, paid_by_reference[account_id]), due_amount)
-        if shares.total() < due_amount:  # A payment is no longer charged to this account.
-            newest_amounts = _sum_newest_withdrawals(totals, account_id, due_amount)
-            shares += take_credits(newest_amounts - shares, due_amount - shares.total())
+        # More is due if a payment to one of the references is now charged to another account.
+        shares += take_credits(_subtract_paid(references, shares), due_amount - shares.total())
         for reference, amount in shares.items():
             payment_ids = _iterate_payment_ids(network_id, account_id, reference)
             payment_id = next(item for item in payment_ids if item not in paid_ids)
             funding = dict(take_credits(vouchers, amount))
-            row_rewards = take_credits(rewards, amount - sum(funding.values()))
-            funding.update(itertools.islice(row_rewards.items(), MAX_REWARDS_PER_ROW))
             payments.append(Payment(number, payment_id, account_id, amount, reference, funding))
-    return PayoutExport(
-        number, payments, dict(charges - withdrawn), dict(unlisted_amounts), lost_reward_amount
-    )
+    return PayoutExport(number, payments, dict(charges - withdrawn), dict(unlisted_amounts))
 
 
 def _require_next_number(
@@ -147,7 +136,7 @@ def _require_next_number(
 def _sum_charges(
     voucher_charges: dict[str, Counter[str]], paid_payments: Sequence[Payment]
 ) -> Counter[str]:
-    """Charge each paid credit to exactly one account, unless it is of a lost reward."""
+    """Charge each paid credit to exactly one account."""
     charges = Counter({key: amounts.total() for key, amounts in voucher_charges.items()})
     for payment in paid_payments:
         charges[payment.account_id] += payment.amount - sum(payment.vouchers.values())
@@ -182,16 +171,6 @@ def _sum_by_reference(
     for payment in paid_payments:
         if payment.batch > totals.recorded_batch_count:
             amounts[payment.account_id][references[payment.payment_id]] += payment.amount
-    return amounts
-
-
-def _sum_newest_withdrawals(totals: WithdrawalTotals, account_id: str, total: int) -> Counter[str]:
-    """Return the last `total` credits that `account_id` withdrew, by reference, newest first."""
-    amounts: Counter[str] = Counter()
-    for payee_id, reference, amount in reversed(totals.withdrawals):
-        if payee_id == account_id and total > 0:
-            amounts[reference] += min(amount, total)
-            total -= amount
     return amounts
 
 
