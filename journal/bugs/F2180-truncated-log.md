@@ -40,3 +40,5 @@ Of 1,505 random logs with truncations, zeros, noise and flipped bits, about half
 **Test.** `tests/consensus/test_log_salvage.py`, where the test of a lost header and last page is expected to fail.
 
 **Ruled out.** `backup create` refuses a damaged log, and names the file and the damage. That is intended, because such a backup would silently lack committed entries. A copy of `data/` keeps everything.
+
+The loss of the header together with a later page was [fixed with F2203](F2203-unreadable-write-ahead-log.md).

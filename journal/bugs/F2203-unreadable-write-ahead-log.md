@@ -12,6 +12,10 @@ A short `pread`, which Linux returns before an unreadable sector, no longer coun
 
 **Cost.** Readable entries after that commit index are dropped.
 
-**What remains.** If a second fault, such as an interrupted checkpoint or a lost page, keeps the chain from reaching that tail, the scan yields nothing. Both damaged files are kept. The last test of the file is expected to fail.
+**What that left.** If an interrupted checkpoint or a lost page kept the chain from reaching that tail, the scan yielded nothing.
 
 **Test.** `test_unreadable_wal_sector_keeps_committed_entries_and_no_replaced_one` in `tests/consensus/test_log_salvage.py` fails each sector in turn.
+
+**Second fix.** An independent, model-run test showed that one unreadable sector suffices, because the stopping replica starts the checkpoint that it interrupts. All those precautions
+exclude replaced entries, and a single replica never replaces one. Its salvage now takes every leaf that continues the checksums, which also ends the rest of [F2180](F2180-truncated-log.md).
+Both expected failures are passing tests of that case. A replica with peers still keeps nothing then, and copies their entries.

@@ -15,7 +15,6 @@ from mirelay.consensus.log_loss import read_log_loss
 from mirelay.consensus.log_store import SqliteLogStore
 from mirelay.consensus.messages import Entry
 from tests.consensus.test_log_store import ENTRIES, HARD_STATE, read_all_entries
-from tests.support.known_bugs import expect_failure
 
 PAGE_BYTES = 4096
 
@@ -83,8 +82,8 @@ def clear_page(path, page_number):
         file.write(bytes(PAGE_BYTES))
 
 
-def read_salvaged_entries(path):
-    with closing(SqliteLogStore(path)) as store:
+def read_salvaged_entries(path, **options):
+    with closing(SqliteLogStore(path, **options)) as store:
         assert store.was_damaged
         return read_all_entries(store)
 
@@ -273,16 +272,16 @@ def test_salvage_ignores_the_reserved_byte_count_of_the_header(tmp_path, bit_ind
     assert read_salvaged_entries(path) == entries
 
 
-@expect_failure("F2180: without the freelist and the last entry, a leaf may be a free page")
 def test_salvage_keeps_entries_after_the_loss_of_the_header_and_the_last_page(tmp_path):
+    """F2180: with peers, a leaf may be a free page, but they have the entries."""
     path = tmp_path / "log.sqlite"
     with closing(SqliteLogStore(path)) as store:
         store.write(LogWrite(HARD_STATE, tuple(ENTRIES)))
     path.write_bytes(bytes(PAGE_BYTES) + path.read_bytes()[PAGE_BYTES:-PAGE_BYTES])
-    assert read_salvaged_entries(path)
+    entries = read_salvaged_entries(path, is_append_only=True)
+    assert entries == ENTRIES[: len(entries)] != []
 
 
-@expect_failure("F2203: without the tail that the state row names, any entry may be a replaced one")
 def test_salvage_keeps_entries_after_a_partial_checkpoint_and_a_wal_read_error(
     tmp_path, monkeypatch
 ):
@@ -296,4 +295,4 @@ def test_salvage_keeps_entries_after_a_partial_checkpoint_and_a_wal_read_error(
         wal_path.write_bytes(Path(f"{store.path}-wal").read_bytes())
     path.write_bytes(store.path.read_bytes()[: 3 * PAGE_BYTES] + old_content[3 * PAGE_BYTES :])
     inject_read_errors(monkeypatch, wal_path, 0)
-    assert list(log_files._read_leaf_prefix(path))
+    assert tuple(log_files._read_append_only_prefix(path)) == entries[:30]

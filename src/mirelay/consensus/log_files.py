@@ -254,18 +254,25 @@ def _read_leaf_prefix(path: Path) -> Generator[Entry, None, None]:
             yield entry
 
 
-def _select_valid_prefix(path: Path) -> tuple[_PrefixReader, int, int]:
+def _read_append_only_prefix(path: Path) -> Generator[Entry, None, None]:
+    """A single replica replaces no entry, so free and outdated pages are as good as any."""
+    with suppress(OSError), open_log_pages(path) as pages:
+        yield from (entry for entry, _ in log_format.select_chained_entries(pages.read_rows()))
+
+
+def _select_valid_prefix(path: Path, is_append_only: bool) -> tuple[_PrefixReader, int, int]:
     """Return the reader of the longest valid prefix, and the index and term of its last entry."""
+    read_leaves = _read_append_only_prefix if is_append_only else _read_leaf_prefix
     prefixes = [
         (read, *max(((entry.index, entry.term) for entry in read(path)), default=(0, 0)))
-        for read in (_read_tree_prefix, _read_leaf_prefix)
+        for read in (_read_tree_prefix, read_leaves)
     ]
     return max(prefixes, key=lambda prefix: prefix[1])
 
 
 def find_last_valid_position(path: Path) -> tuple[int, int]:
-    """Return the index and term of the last entry that a salvage would keep."""
-    return _select_valid_prefix(path)[1:]
+    """Return the index and term of the last entry that a single replica's salvage would keep."""
+    return _select_valid_prefix(path, is_append_only=True)[1:]
 
 
 def _read_damaged_state(path: Path) -> tuple[HardState, LogLoss]:
@@ -299,12 +306,12 @@ def complete_salvage(path: Path) -> None:
         install_database(temporary_path, path)
 
 
-def salvage_database(path: Path) -> Path:
+def salvage_database(path: Path, *, is_append_only: bool = False) -> Path:
     """Replace `path` by its valid prefix, and return the new path of the damaged file."""
     stored_state, loss = _read_damaged_state(path)
     create_hard_state = partial(create_salvaged_state, stored_state)
     for _ in range(READ_ATTEMPT_COUNT):
-        read_prefix, expected_index, _ = _select_valid_prefix(path)
+        read_prefix, expected_index, _ = _select_valid_prefix(path, is_append_only)
         with closing(read_prefix(path)) as entries:
             temporary_path = _build_database(path, create_hard_state, entries)
         # A new read error shortens the copy, and the other reader may then reach further.

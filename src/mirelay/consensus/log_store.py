@@ -61,7 +61,7 @@ class SqliteLogStore:
     `has_lost_writes`, and otherwise the whole log. A damaged file is renamed to
     `<path>.damaged-<n>`, its valid prefix is salvaged and `was_damaged` is True. No
     `WriteCounter` accepts a salvaged log. Without `allows_salvage`, the file stays in place, and
-    `UnsalvagedLogError` is raised.
+    `UnsalvagedLogError` is raised. A salvage keeps more of a log that `is_append_only`.
 
     One thread may write while another reads entries that precede the write. They use separate
     connections in WAL mode, so a read never waits for an fsync. Open a path once per process.
@@ -74,6 +74,7 @@ class SqliteLogStore:
         has_lost_writes: Callable[[HardState], bool] = lambda hard_state: False,
         *,
         allows_salvage: bool = True,
+        is_append_only: bool = False,
     ) -> None:
         self.path = path
         self._has_lost_writes = has_lost_writes
@@ -93,7 +94,7 @@ class SqliteLogStore:
         except LogCorruptionError as error:
             if not allows_salvage:
                 raise UnsalvagedLogError(str(error)) from error
-            damaged_path = salvage_database(path)
+            damaged_path = salvage_database(path, is_append_only=is_append_only)
             _logger.error("log %s is damaged (%s); it is kept as %s", path, error, damaged_path)
             self.was_damaged = True
             self._verify_database(None)

@@ -82,10 +82,15 @@ async def run_replica(config: ReplicaConfig, *, is_loss_accepted: bool = False) 
         counter = open_write_counter(config)
         if is_restored := directory.restore_marker_path.exists():
             counter.clear()  # `backup restore` cannot clear that of another user or machine.
-        allows_salvage = is_loss_accepted or len(config.replicas) > 1
+        is_single = len(config.replicas) == 1
         try:
             state_snapshots = stack.enter_context(
-                _open_state_snapshots(directory, counter, allows_salvage=allows_salvage)
+                _open_state_snapshots(
+                    directory,
+                    counter,
+                    allows_salvage=is_loss_accepted or not is_single,
+                    is_append_only=is_single,
+                )
             )
         except UnsalvagedLogError as error:
             raise create_unsalvaged_error(directory, error) from error
@@ -161,7 +166,7 @@ async def run_replica(config: ReplicaConfig, *, is_loss_accepted: bool = False) 
 
 @contextmanager
 def _open_state_snapshots(
-    directory: DataDirectory, counter: WriteCounter, *, allows_salvage: bool
+    directory: DataDirectory, counter: WriteCounter, *, allows_salvage: bool, is_append_only: bool
 ) -> Iterator[StateSnapshots]:
     remove_database(directory.obsolete_snapshot_path)
     try:
@@ -171,6 +176,7 @@ def _open_state_snapshots(
                 directory.log_path,
                 counter.has_lost_writes,
                 allows_salvage=allows_salvage,
+                is_append_only=is_append_only,
             )
         ) as snapshots:
             yield snapshots

@@ -169,8 +169,9 @@ def _describe_recovery(source_step: str) -> str:
     """A replica that keeps running has its earlier keys, and so joins no election."""
     return (
         "Stop all replicas and validators. Unless this recovery has done so, run "
-        f"`mirelay network reissue-keys`, and copy each directory to its machine. {source_step} "
-        "Start all replicas, and run `mirelay network accept-restore`."
+        f"`mirelay network reissue-keys`, and copy each directory to its machine, without data/. "
+        f"{source_step} Before a restore, move that replica's data/ aside. Start all replicas, "
+        "run `mirelay network accept-restore`, and continue as docs/recovery.md says."
     )
 
 

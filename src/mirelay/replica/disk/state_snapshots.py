@@ -59,6 +59,7 @@ class StateSnapshots:
         has_lost_writes: Callable[[HardState], bool] = lambda hard_state: False,
         *,
         allows_salvage: bool = True,
+        is_append_only: bool = False,
     ) -> None:
         self._path = path
         schema = f"{SNAPSHOT_FORMAT_VERSION} {describe_type(AppliedState)}"
@@ -74,7 +75,11 @@ class StateSnapshots:
             self._replace_database(str(error))
         try:
             self.log = SqliteLogStore(
-                log_path, prefix, has_lost_writes, allows_salvage=allows_salvage
+                log_path,
+                prefix,
+                has_lost_writes,
+                allows_salvage=allows_salvage,
+                is_append_only=is_append_only,
             )
         except BaseException:
             self._close_database()
