@@ -7,6 +7,7 @@ import pytest
 from mirelay.tasks.text import secrets
 from mirelay.tasks.text.formats import TextFormat, use_text_format
 from mirelay.tasks.text.secrets import has_secret
+from tests.support.known_bugs import expect_failure
 
 TEMPLATES = [
     *("The wifi password is {}", "The password for the guest network is {} today."),
@@ -31,6 +32,7 @@ TEMPLATES = [
     *("username/password: bob / {}", "Passwort für WLAN: {}", 'password1 = "{}"'),
     *('password: str | None = "{}"', 'let password: &str = "{}";', 'char password[] = "{}";'),
     *('string password = @"{}";', 'password <- "{}"', f"Password {'=' * 300} {{}}"),
+    'password1 == "{}"',  # F2245
 ]
 
 
@@ -84,6 +86,14 @@ def test_password_of_letters_is_found_in_xml(value):
         *("Password: <your-key-1> here", "Password: (8-64 characters)", "Password: [optional]"),
         *("mysql -u root -p shop2024", "mysql -P33060", "mysql -p$SECRET1", "mkdir -p build2024"),
         *("docker run mysql -p3306:3306/tcp", "<h2>Password</h2><p>Choose a long one.</p>"),
+        *("return password1 == password2", "mongo --version\nmkdir -p /data/db1"),  # F2245
+        *(
+            pytest.param(text, marks=expect_failure("F2245: the word can be a password"))
+            for text in (
+                "## Reset your password\n2FA-protected accounts need a code.",
+                "Changing a password\n-------------------\nPython3 is required.",
+            )
+        ),
     ],
 )
 def test_prose_about_passwords_is_usable(text):
@@ -108,6 +118,7 @@ def test_delimiter_is_not_also_markup(tag):
             "mysql -u root -p{}",
             f'<td>Password</td><td style="{"a " * 500}">{{}}',
             "sshpass -p '{}' ssh host",
+            "mkdir data && mongosh -u root -p {}",
         ),
     ],
 )

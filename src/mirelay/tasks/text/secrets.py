@@ -143,7 +143,8 @@ _OPENING_BRACKET = (
 )
 # Any whitespace separates the words, because a line can be wrapped anywhere.
 _WRAPPED_CREDENTIAL = re.compile(
-    rf"(?:{_PASSWORD_LABEL}(?: ?[(\[][^()\[\]]{{1,40}}[)\]]| ?\d{{1,2}}(?!\d))?"
+    rf"(?:{_PASSWORD_LABEL}(?: ?[(\[][^()\[\]]{{1,40}}[)\]]"
+    r"| ?\d{1,2}(?!\d| ?== ?[\w.]{0,24}password))?"  # A comparison of two variables has no value.
     r"(?: (?:for|to|of|on|at|i use|we use|für|för|pour|para|voor)(?: [^\s:]{1,30}){0,4}?)?"
     rf"(?:{_SEPARATOR}| (?:(?:is|was|ist|lautet|est|es|é|will be|has been)"
     r"(?: (?:now|still|just|(?:set|reset|changed) to))?|as|to):? )"
@@ -158,7 +159,8 @@ _WRAPPED_CREDENTIAL = re.compile(
 # After `mysql -p`, a space precedes the name of a database.
 _COMMAND_CREDENTIAL = re.compile(
     r"\b(?:(?:mysql|mariadb)[\w-]{0,12}(?:\.exe)?(?: \S{1,80}){0,12}? -p"
-    r"|(?:sshpass|mongo(?:sh|dump|restore)?|(?:docker|podman) login)(?: \S{1,80}){0,12}? -p ?)"
+    r"|(?:sshpass|mongo(?:sh|dump|restore)?|(?:docker|podman) login)"
+    r"(?: \S{1,80}){0,12}?(?<!mkdir) -p ?)"
     rf"""["']?(?![\d.:]{{1,32}}:\d|\$){_SYMBOL_VALUE}"""
 )
 _LONG_TAG = re.compile(r"<([a-z]\w{0,15}) [^<>]{60,}+>")
