@@ -13,14 +13,19 @@ from mirelay.cli.data_selection import confirm_selection
 from mirelay.client.task_files import find_downloaded_task
 from mirelay.contributor import decision_contents
 from mirelay.contributor.decision_contents import refresh_selection
-from mirelay.contributor.selections import get_record_key, update_review
+from mirelay.contributor.review.session import ReviewSession
+from mirelay.contributor.selections import get_record_key, load_selection, update_review
 from mirelay.contributor.state import StateDirectory
 from mirelay.contributor.turn_examples import TurnExampleCheck
 from mirelay.contributor.worker import Worker
 from mirelay.protocol.types import BlobReference
+from mirelay.tasks.chat.conversations import list_record_texts
 from mirelay.tasks.chat.reader import ChatReader
 from mirelay.tasks.data.selection import EXAMPLE_ID_BYTES, DataSelection, Exclusion, Review
+from mirelay.tasks.photos.decoding import SkipReason
 from mirelay.tasks.sequences.readers import create_reader
+from mirelay.tasks.text.excluded_files import compute_file_fingerprints, read_excluded_text
+from mirelay.tasks.text.files import TEXT_SUFFIXES, scan_text_files
 from tests.contributor.test_edited_copies import chat as chat
 from tests.contributor.test_exclusion_rule import draw_letters, list_excluded_items
 from tests.contributor.test_used_text import create_text
@@ -271,3 +276,69 @@ def test_growing_log_does_not_change_the_selection_during_a_turn(chat, state, ro
     (root / "app.log").write_text(create_text(0, 1) + create_text(1, 1))
     assert check.refresh_selection(selection).review.has_same_contents(review)
     assert not check.refresh_selection().review.has_same_contents(review)
+
+
+@pytest.mark.parametrize("role", ["system", "user"])
+def test_record_that_is_truncated_before_its_role(chat, state, root, role):
+    """F2240: its message counts, unless another record has it as a system prompt."""
+    system, prompt = (draw_letters(random.Random(seed), 200) for seed in range(2))
+    write_records(root / "omit.jsonl", create_conversation("Go", "No") | {"system": system})
+    with (root / "omit.jsonl").open("a") as file:
+        content = system if role == "system" else prompt
+        file.write(f'\n{{"id": 2, "messages": [{{"content": "{content[:-10]}')
+    write_records(root / "other.jsonl", create_conversation("Hi", "Yes") | {"system": system})
+    (root / "copy.md").write_text(prompt)
+    expected = set() if role == "system" else {b"copy.md"}
+    assert apply_patterns(state, chat, root, "omit.jsonl") == expected
+
+
+@expect_failure("F2240: only JSON identifies a system prompt")
+def test_system_prompt_in_an_excluded_log_does_not_count(chat, state, root):
+    system = draw_letters(random.Random(0), 200)
+    (root / "server.log").write_text(f"system: {system}\nuser: Go\nassistant: No\n")
+    write_records(root / "other.jsonl", create_conversation("Hi", "Yes") | {"system": system})
+    assert apply_patterns(state, chat, root, "server.log") == set()
+
+
+async def test_review_reload_does_not_store_a_growing_log(chat, state, root):
+    """F2241: each change made the contributor load DATA again. A new exclusion is still read."""
+    for seed, name in enumerate(("app.log", "diary.org", "copy.txt")):
+        (root / name).write_text(create_text(min(seed, 1), 1))
+    write_records(root / "other.jsonl", create_conversation("Hi", "Yes"))
+    confirm_selection(state, chat, root, exclude=["*.log"])
+    await (session := ReviewSession(state, chat, root)).load_items()
+    selection = load_selection(state, root)
+    (root / "app.log").write_text(create_text(0, 1) + create_text(2, 1))
+    await session.load_items()
+    assert load_selection(state, root) == selection
+    assert b"copy.txt" in {item.path for item in session.items.values()}
+    confirm_selection(state, chat, root, exclude=["*.log", "*.org"])
+    await session.load_items()
+    assert b"copy.txt" not in {item.path for item in session.items.values()}
+
+
+@pytest.mark.parametrize("encoding", ["utf-16", "utf-16-be", "utf-32"])
+def test_copy_in_a_wide_encoding_is_excluded(root, encoding):
+    """F2242"""
+    generator, letters = random.Random(0), [*map(chr, range(0x430, 0x450)), *"     "]
+    for name in ("copy.txt", "other.txt"):
+        (root / name).write_text("".join(generator.choices(letters, k=2000)), encoding)
+    fingerprints = compute_file_fingerprints(read_excluded_text(root / "copy.txt", TEXT_SUFFIXES))
+    exclusion = Exclusion(b"diary.txt", frozenset(), fingerprints=fingerprints)
+    with DataSelection(review=Review((exclusion,))).activate():
+        assert scan_text_files(root).skipped_paths == [(b"copy.txt", SkipReason.REVIEWED)]
+
+
+@pytest.mark.parametrize("prompt_count", [1, 1000])
+def test_record_is_searched_for_a_bounded_number_of_prompts(prompt_count):
+    """F2243: each system message caused a pass over all strings."""
+    replace_calls = []
+
+    class RecordingString(str):
+        def replace(self, old, new):
+            replace_calls.append(old)
+            return self
+
+    chats = [{"system": f"{index % prompt_count:040}"} for index in range(1000)]
+    assert list_record_texts({"title": RecordingString("Export"), "chats": chats}) == ["Export"]
+    assert len(replace_calls) == min(prompt_count, 16)

@@ -101,6 +101,25 @@ def _list_rules(records: Mapping[str, DecisionRecord]) -> list[object]:
     return [(item.exclude_patterns, item.review.excluded_paths) for item in selections]
 
 
+def refresh_selection_since(
+    directory: StateDirectory,
+    task: TaskSpecification,
+    data_path: Path,
+    previous: DataSelection | None,
+) -> DataSelection:
+    """The refresh is partial if no exclusion has been added since the selection `previous`."""
+    if previous is not None:
+        selection = refresh_selection(directory, task, data_path, is_partial=True)
+        if list_exclusion_rules(selection) == list_exclusion_rules(previous):
+            return selection
+    return refresh_selection(directory, task, data_path)
+
+
+def list_exclusion_rules(selection: DataSelection) -> object:
+    selections = [selection, *(item.selection for item in selection.related_selections)]
+    return [(item.exclude_patterns, item.review.excluded_paths) for item in selections]
+
+
 def store_origin(directory: StateDirectory, data_path: Path, files: Sequence[PhotoFile]) -> None:
     step = max(1, len(files) // _ORIGIN_SAMPLE_COUNT)
     sample = files[::step][:_ORIGIN_SAMPLE_COUNT] if data_path.is_dir() else ()

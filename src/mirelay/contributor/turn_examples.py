@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 
 from mirelay.contributor.data_stamps import read_data_stamps
-from mirelay.contributor.decision_contents import refresh_selection
+from mirelay.contributor.decision_contents import list_exclusion_rules, refresh_selection_since
 from mirelay.contributor.selections import load_selection
 from mirelay.contributor.state import StateDirectory
 from mirelay.contributor.submission import SelfCheckError
@@ -45,13 +45,8 @@ class TurnExampleCheck:
         self._directory_stamps: object = None  # At the last `refresh_selection`.
 
     def refresh_selection(self, previous: DataSelection | None = None) -> DataSelection:
-        """The refresh is partial if no exclusion has been added since the selection `previous`."""
         stamps = self._read_directory_stamps()
-        selection = refresh_selection(
-            self._directory, self._task, self._data_path, is_partial=previous is not None
-        )
-        if previous is not None and _list_rules(selection) != _list_rules(previous):
-            return self.refresh_selection()
+        selection = refresh_selection_since(self._directory, self._task, self._data_path, previous)
         self._directory_stamps = stamps
         return selection
 
@@ -155,9 +150,4 @@ def _approve_examples(
 def _get_exclusions(selection: DataSelection) -> object:
     """The result changes with whatever can exclude a copy of a file."""
     review = selection.review
-    return review.excluded_ids, review.excluded_fingerprints, _list_rules(selection)
-
-
-def _list_rules(selection: DataSelection) -> object:
-    selections = [selection, *(item.selection for item in selection.related_selections)]
-    return [(item.exclude_patterns, item.review.excluded_paths) for item in selections]
+    return review.excluded_ids, review.excluded_fingerprints, list_exclusion_rules(selection)

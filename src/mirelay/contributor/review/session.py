@@ -14,7 +14,12 @@ import msgspec
 from msgspec.structs import replace
 
 from mirelay.contributor.data_stamps import read_data_stamps
-from mirelay.contributor.decision_contents import read_contents, read_photo_id, refresh_selection
+from mirelay.contributor.decision_contents import (
+    read_contents,
+    read_photo_id,
+    refresh_selection,
+    refresh_selection_since,
+)
 from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.review.items import Item, list_items
 from mirelay.contributor.selections import (
@@ -28,6 +33,7 @@ from mirelay.contributor.state import StateDirectory, StateError
 from mirelay.protocol.network import TaskSpecification
 from mirelay.protocol.types import Message
 from mirelay.tasks.data.selection import (
+    DataSelection,
     Exclusion,
     Label,
     Review,
@@ -71,6 +77,7 @@ class ReviewSession:
         self._root = get_data_root(data_path)
         self._exclusions = self._load_exclusions()
         self._listed_stamps: object = None
+        self._selection: DataSelection | None = None  # Of the last load.
         self._skipped_records: list[Item] = []
         self._trained_ids = frozenset[bytes]()
         self._is_outdated = asyncio.Event()
@@ -246,7 +253,10 @@ class ReviewSession:
         return list({_get_key(item): item for item in items}.values())
 
     def _list_items(self) -> list[Item]:
-        selection = refresh_selection(self._directory, self._task, self._data_path)
+        # A full refresh would store more of a growing log, and make a contributor load DATA again.
+        self._selection = selection = refresh_selection_since(
+            self._directory, self._task, self._data_path, self._selection
+        )
         return list_items(self._task, self._data_path, selection)
 
     def _read_stamps(self) -> object:

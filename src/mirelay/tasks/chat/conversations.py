@@ -1,9 +1,12 @@
 """Normalizes the common schemas of conversations, and formats them for a model."""
 
+import bisect
 import itertools
+import json
 import re
 import unicodedata
-from collections.abc import Mapping, Sequence
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from mirelay.tasks.sequences.examples import UnusableError, get_first_value, normalize_record
@@ -23,6 +26,7 @@ _ROLES_BY_KEY = {
     **dict.fromkeys(("tool_calls", "function_call"), "tool"),
 }
 _MIN_SYSTEM_PROMPT_LENGTH = 32  # A shorter one has no fingerprint, and can be part of a word.
+_MAX_REMOVED_PROMPT_COUNT = 16  # One record can be an export of many conversations.
 _JSON_STRING = r'"(?:[^"\\]|\\.)*+"?'
 _JSON_ROLE = r'"(?:role|from)"\s*:\s*"(?:system|developer)"'
 _JSON_CONTENT = rf'"(?:content|value)"\s*:\s*{_JSON_STRING}'
@@ -79,10 +83,32 @@ def list_record_texts(record: Any) -> list[str]:
     """
     strings = _list_strings(record)
     texts = [text for role, text in strings if role != "system"]
-    for role, text in strings:
-        if role == "system" and len(prompt := text.strip()) >= _MIN_SYSTEM_PROMPT_LENGTH:
-            texts = [item.replace(prompt, "") for item in texts]
+    prompt_counts = Counter(map(str.strip, _iterate_system_prompts(strings)))
+    for prompt, _ in prompt_counts.most_common(_MAX_REMOVED_PROMPT_COUNT):
+        texts = [item.replace(prompt, "") for item in texts]
     return texts
+
+
+def remove_repeated_prompts(lines: Sequence[str], records: Sequence[Any]) -> list[str]:
+    """Remove each JSON string of `lines` that is a prefix of a system prompt in `records`.
+
+    A truncated line can end before the role of its message.
+    """
+    prompts = set(_iterate_system_prompts(_list_strings(records)))
+    literals = sorted({json.dumps(p, ensure_ascii=flag) for p in prompts for flag in (False, True)})
+
+    def replace_literal(match: re.Match[str]) -> str:
+        index = bisect.bisect_left(literals, literal := match[0])
+        is_prompt = index < len(literals) and literals[index].startswith(literal)
+        return "" if is_prompt and len(literal) > _MIN_SYSTEM_PROMPT_LENGTH else literal
+
+    return [re.sub(_JSON_STRING, replace_literal, line) for line in lines]
+
+
+def _iterate_system_prompts(strings: Iterable[tuple[str | None, str]]) -> Iterator[str]:
+    for role, text in strings:
+        if role == "system" and len(text.strip()) >= _MIN_SYSTEM_PROMPT_LENGTH:
+            yield text
 
 
 def find_longest_reply(record: Any) -> str:

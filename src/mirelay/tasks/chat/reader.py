@@ -18,6 +18,7 @@ from mirelay.tasks.chat.conversations import (
     list_record_texts,
     parse_content,
     parse_conversation,
+    remove_repeated_prompts,
     remove_system_prompts,
 )
 from mirelay.tasks.data.selection import compute_content_id, get_active_review
@@ -126,8 +127,11 @@ class ChatReader(ExampleReader):
                 self._record_keys.add(key)
             with self._skip_if_unusable(path, line_number):
                 self._add_record(record)
-        lines = enumerate(text.split("\n") if invalid_numbers else (), 1)
-        return "\n".join(line for number, line in lines if number in invalid_numbers)
+        if not invalid_numbers or self._stored_keys is None:  # Only an exclusion needs them.
+            return ""
+        lines = [line for n, line in enumerate(text.split("\n"), 1) if n in invalid_numbers]
+        records = [record for _, record in iterate_json_records(text)]
+        return "\n".join(remove_repeated_prompts(lines, records))
 
     def _add_record(self, record: Any) -> None:
         try:

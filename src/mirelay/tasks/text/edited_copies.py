@@ -18,6 +18,7 @@ from mirelay.tasks.data.selection import compute_content_id, get_active_review
 from mirelay.tasks.task import Indices
 from mirelay.tasks.text.passages import PassageIndex
 
+HEAD_BYTES = 4096  # The first bytes of a file, which determine its encoding.
 # The windows of an excluded item cover each excerpt, except for up to 15 letters at each end.
 _WINDOW_LENGTH, _WINDOW_STRIDE = 32, 16
 _RANGE_LENGTH = 1500
@@ -69,6 +70,18 @@ def mark_code_pages(content: bytes) -> bytes:
     return _CODE_PAGE_MARKS[[_can_decode(content, name) for name in _CODE_PAGES]].tobytes()
 
 
+def find_wide_encoding(head: bytes) -> str | None:
+    if head.startswith((codecs.BOM_UTF32_LE, codecs.BOM_UTF32_BE)):
+        return "utf-32"
+    if head.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
+        return "utf-16"
+    # Without a byte order mark, each ASCII character of UTF-16 has its NUL at the same parity.
+    even_count, odd_count = head[::2].count(0), head[1::2].count(0)
+    if abs(even_count - odd_count) > 1 + len(head) // 50:
+        return "utf-16-le" if odd_count > even_count else "utf-16-be"
+    return None
+
+
 def _can_decode(content: bytes, encoding: str) -> bool:
     """The last character may be truncated."""
     with suppress(UnicodeError):
@@ -85,8 +98,10 @@ def has_excluded_text(content: bytes) -> bool:
 
 
 def _iterate_encodings(content: bytes) -> Iterator[bytes]:
-    """Yield `content`, and its distinct conversions to the code pages of the excluded files."""
+    """Yield `content`, and its distinct conversions to the encodings of the excluded files."""
     yield content
+    if encoding := find_wide_encoding(content[:HEAD_BYTES]):  # As in `read_excluded_text`.
+        yield content.decode(encoding, "ignore").encode()
     if content.isascii() or not (is_marked := _is_excluded(_CODE_PAGE_MARKS)).any():
         return
     text, hashes = content.decode("utf-8-sig", "ignore"), set[int]()

@@ -5,11 +5,15 @@ import json
 import re
 from pathlib import Path
 
-from mirelay.tasks.text.edited_copies import compute_fingerprints, mark_code_pages
+from mirelay.tasks.text.edited_copies import (
+    HEAD_BYTES,
+    compute_fingerprints,
+    find_wide_encoding,
+    mark_code_pages,
+)
 from mirelay.tasks.text.files import MAX_TEXT_BYTES
 
 MAX_OTHER_FORMAT_BYTES = 16 << 20
-_HEAD_BYTES = 4096
 _CONTROL_CHARACTER = re.compile(rb"[\0-\x06\x0e-\x19]")
 _JSON_START = re.compile(rb'\s*(\[\s*)?\{\s*"')
 _JSON_ESCAPES = re.compile(rb"(?:\\u[\da-fA-F]{4}|\\[\\bfnrt])++")
@@ -24,7 +28,7 @@ def read_excluded_text(path: Path, suffixes: tuple[str, ...]) -> bytes:
     """Return the text in UTF-8 or in its code page. It is empty for a binary format."""
     max_bytes = MAX_TEXT_BYTES if has_inner_suffix(path.name, suffixes) else MAX_OTHER_FORMAT_BYTES
     with path.open("rb") as file:
-        encoding = _find_wide_encoding(head := file.read(_HEAD_BYTES))
+        encoding = find_wide_encoding(head := file.read(HEAD_BYTES))
         if path.suffix.lower() not in suffixes and _CONTROL_CHARACTER.search(
             head.decode(encoding, "ignore").encode() if encoding else head
         ):
@@ -45,15 +49,3 @@ def compute_file_fingerprints(content: bytes, is_json: bool = False) -> bytes:
 
 def _decode_escapes(match: re.Match[bytes]) -> bytes:
     return str(json.loads(b'"' + match[0] + b'"')).encode(errors="ignore")
-
-
-def _find_wide_encoding(head: bytes) -> str | None:
-    if head.startswith((codecs.BOM_UTF32_LE, codecs.BOM_UTF32_BE)):
-        return "utf-32"
-    if head.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
-        return "utf-16"
-    # Without a byte order mark, each ASCII character of UTF-16 has its NUL at the same parity.
-    even_count, odd_count = head[::2].count(0), head[1::2].count(0)
-    if abs(even_count - odd_count) > 1 + len(head) // 50:
-        return "utf-16-le" if odd_count > even_count else "utf-16-be"
-    return None
