@@ -134,3 +134,13 @@ async def test_whole_inverse_releases_the_examples(tmp_path, percents, expected_
         client._versions.append(record)
         await examples.update_from_lineage(client)
     assert list(examples.ids) == expected_ids
+
+
+def test_overtaken_result_keeps_its_hash_but_not_its_ids(tmp_path):
+    """F2239: a voided turn may have submitted the same result."""
+    directory = StateDirectory(tmp_path)
+    examples = UsedExamples(directory)
+    examples.add_submission(1, "a", pack_id(1))
+    examples.add_submission(2, "b", pack_id(2), replaced_hash="a")
+    assert UsedExamples(directory).has_submission("a")
+    assert UsedExamples(directory).ids.tobytes() == pack_id(2)

@@ -64,9 +64,8 @@ class UsedExamples:
     def read_released_id_arrays(self) -> list[ExampleIds]:
         """The ids of the submissions that are undone, refused or still without a verdict."""
         submissions = self._map_content().submissions
-        return [
-            np.frombuffer(item.packed_ids, _ID_TYPE) for item in submissions if not item.is_used
-        ]
+        parts = [item.packed_ids for item in submissions if not item.is_used]
+        return [np.frombuffer(part, _ID_TYPE) for part in parts if part]
 
     def read_latest_ids(self) -> ExampleIds:
         """The ids of the newest submission, which may yet be accepted."""
@@ -86,13 +85,16 @@ class UsedExamples:
     ) -> None:
         """The ids count as used until `update_from_lineage`. A restart may repeat this call.
 
-        `replaced_hash` is the weights hash of the same turn's previous, overtaken result.
+        `replaced_hash` is the weights hash of the same turn's previous, overtaken result. Its
+        entry stays without ids, because an earlier turn may have submitted the same result.
         """
         key = version, weights_hash
         others = [
-            item
+            replace(item, packed_ids=memoryview(b""))
+            if item.version_key[1] == replaced_hash
+            else item
             for item in self._map_content().submissions
-            if item.version_key != key and item.version_key[1] != replaced_hash
+            if item.version_key != key
         ]
         self._save_fields(submissions=(*others, _Submission(key, memoryview(packed_ids))))
 

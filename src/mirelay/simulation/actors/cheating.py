@@ -89,7 +89,7 @@ class StrategyContributor(ActorContributor):
         await super().submit_result(turn, result)
 
     async def _require_current_record(self) -> None:
-        """A strategy can repeat a `weights_hash`, whose entry a later turn then replaces."""
+        """A cheater may reuse examples."""
 
     async def _run_strategy(self, time_limit_ms: float) -> Weights:
         trainer = self.trainer
