@@ -9,7 +9,8 @@
 **Fix.** After an error, the reference turn is repeated without the examples on which the parent raises. The reproduction then accepted its twelfth turn.
 
 A second test found the same mistake in the reference turns for evidence, where the error acquitted a backdoor. They omit such examples too.
+A third found it in the 32 examples of the sampling key, where it ended every validator.
 
 **Cost.** A failed reference turn is followed by an evaluation of its examples.
 
-**Test.** `validation/test_reference_turns.py::test_unreadable_example_is_omitted`, and the next
+**Test.** `validation/test_reference_turns.py::test_unreadable_example_is_omitted`, and the next two

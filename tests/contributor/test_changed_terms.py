@@ -7,6 +7,7 @@ from mirelay.cli.sessions import Session
 from mirelay.contributor.account import fetch_account_status
 from mirelay.contributor.requirements import Limits
 from mirelay.contributor.terms import TermsError
+from mirelay.protocol.commands import JoinQueue
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.network import CLIENT_VERSION
 from tests.contributor.network import run_in_background, run_network
@@ -61,7 +62,10 @@ async def test_operator_can_require_a_client_after_release_0_4_0(tmp_path):
     """F2238: that release has client version 3."""
     async with run_network(tmp_path, window_ms=600_000) as network:
         await network.operator.change_parameters({"min_client_version": 4}, "")
-        await network.contribute(await network.create_account())
+        state = await network.create_account()
+        with pytest.raises(RequestError, match="client_outdated"):
+            await network.client.submit_request(state.load_key(), JoinQueue(client_version=3))
+        await network.contribute(state)
         assert (await network.client.get_head()).version == 1
 
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from mirelay.validation.reference_turns import iterate_reference_versions, train_reference_turn
 from mirelay.validation.secret_sample import SecretSample
+from mirelay.validator.worker import _derive_sampling_key
 from tests.validation.offline_chain import ClusterDataset
 from tests.validation.test_stalled_gate import RECIPE, get_gate
 
@@ -65,6 +66,12 @@ def test_unreadable_example_is_omitted_from_the_references_for_evidence(chain):
     limits = replace(chain.limits, step_count=64, max_step_count=64)
     arguments = chain.runner, chain.recipe, limits, chain.metric, DamagedDataset(2, 1024)
     assert len([*iterate_reference_versions(*arguments, (chain.head, chain.head), 12)]) >= 3
+
+
+def test_unreadable_example_is_omitted_from_the_sampling_key():
+    """F2231: the key of 32 examples reads all of them."""
+    keys = {_derive_sampling_key(DamagedDataset(seed, 32)) for seed in (2, 2, 3)}
+    assert len(keys) == 2
 
 
 def test_upper_bound_covers_the_gate_of_a_larger_dataset():

@@ -28,7 +28,7 @@ from mirelay.tasks.task import Batch, Dataset, Indices, Task
 from mirelay.tasks.training.runner import Losses, ModelRunner
 from mirelay.validation.public_limits import GateLimits
 from mirelay.validation.secret_checks import SecretChecker
-from mirelay.validation.secret_sample import SecretSample, select_evaluation_indices
+from mirelay.validation.secret_sample import SecretSample, evaluate_parts, select_evaluation_indices
 from mirelay.validator.secret_data import load_secret_data
 from mirelay.weights.model_weights import Weights
 
@@ -106,6 +106,13 @@ def _derive_sampling_key(secret_data: Dataset) -> bytes:
     """The dataset's fingerprint is public, so this hashes the content of some examples."""
     hasher = blake3(derive_key_context="mirelay secret samples")
     indices = np.linspace(0, len(secret_data) - 1, _KEY_EXAMPLE_COUNT).astype(np.int64)
+
+    def read_examples(part: Indices) -> Losses:
+        secret_data.load_batch(part)
+        return np.zeros(len(part))
+
+    parts = evaluate_parts(read_examples, indices)  # A malformed example must not stop a validator.
+    indices = np.concatenate([part for part, result in parts if result is not None])
     for value in tree_leaves(dict(secret_data.load_batch(indices))):
         if isinstance(value, torch.Tensor):
             hasher.update(
