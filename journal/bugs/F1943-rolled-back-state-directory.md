@@ -42,3 +42,6 @@ costs a search for each. Also under `epsilon`, the comparison misses an upload t
 
 **Tests.** `contributor/test_privacy_terms.py::test_outdated_record_stops_private_turns`, and in `contributor/test_key_backup.py`,
 `test_state_directory_from_an_earlier_backup_refuses_its_outdated_record` and the tests after it that name F1943. The last is expected to fail.
+
+**A test of the comparison before each turn** found [F2239](F2239-repeated-result-locks-out.md), no false refusal in 349 turns under faults, and two cases for which no fix was built.
+A copy that sleeps after its call is not compared again. After a start that no majority confirmed, a moved machine is refused if the old one submits first, as it would be at a later start.
