@@ -19,3 +19,6 @@
 Separate fingerprints for such prompts, which only the comparison of system prompts ignores, were not tried.
 
 **Tests.** `test_record_that_is_truncated_before_its_role` in `tests/contributor/test_exclusion_contents.py`. `test_system_prompt_in_an_excluded_log_does_not_count` is expected to fail.
+
+**Regression.** An independent, model-run test found that this fix also removed a complete user message that another record had as its prompt, so its copy was trained on.
+Only a message that ends before its role is removed now (`test_user_message_of_a_truncated_record_counts_although_it_is_a_prompt`). A truncation inside a character still counts the prompt.

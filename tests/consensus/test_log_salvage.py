@@ -296,3 +296,11 @@ def test_salvage_keeps_entries_after_a_partial_checkpoint_and_a_wal_read_error(
     path.write_bytes(store.path.read_bytes()[: 3 * PAGE_BYTES] + old_content[3 * PAGE_BYTES :])
     inject_read_errors(monkeypatch, wal_path, 0)
     assert tuple(log_files._read_append_only_prefix(path)) == entries[:30]
+
+
+def test_log_with_peers_keeps_no_leaf_that_may_be_a_free_page(tmp_path):
+    path = tmp_path / "log.sqlite"
+    with closing(SqliteLogStore(path)) as store:
+        store.write(LogWrite(HARD_STATE, tuple(ENTRIES)))
+    path.write_bytes(bytes(PAGE_BYTES) + path.read_bytes()[PAGE_BYTES:-PAGE_BYTES])
+    assert read_salvaged_entries(path) == []

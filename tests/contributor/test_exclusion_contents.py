@@ -292,6 +292,27 @@ def test_record_that_is_truncated_before_its_role(chat, state, root, role):
     assert apply_patterns(state, chat, root, "omit.jsonl") == expected
 
 
+@pytest.mark.parametrize("ending", ["", '"}, {"role": "assistant", "content": "It'])
+def test_user_message_of_a_truncated_record_counts_although_it_is_a_prompt(
+    chat, state, root, ending
+):
+    """F2240"""
+    letter = draw_letters(random.Random(0), 200)
+    write_records(root / "omit.jsonl", create_conversation("Go", "No") | {"system": letter})
+    with (root / "omit.jsonl").open("a") as file:
+        file.write(f'\n{{"messages": [{{"role": "user", "content": "{letter}{ending}')
+    write_records(root / "other.jsonl", create_conversation("Hi", "Yes"))
+    (root / "copy.md").write_text(letter)
+    assert apply_patterns(state, chat, root, "omit.jsonl") == {b"copy.md"}
+
+
+@expect_failure("F2243: only 16 system prompts are removed from a record's other fields")
+def test_no_system_prompt_of_an_export_counts():
+    prompts = [f"{index:040}" for index in range(17)]
+    chats = [{"system": prompt, "text": f"{prompt} Hi"} for prompt in prompts]
+    assert set(list_record_texts({"chats": chats})) == {" Hi"}
+
+
 @expect_failure("F2240: only JSON identifies a system prompt")
 def test_system_prompt_in_an_excluded_log_does_not_count(chat, state, root):
     system = draw_letters(random.Random(0), 200)

@@ -28,6 +28,9 @@ _ROLES_BY_KEY = {
 _MIN_SYSTEM_PROMPT_LENGTH = 32  # A shorter one has no fingerprint, and can be part of a word.
 _MAX_REMOVED_PROMPT_COUNT = 16  # One record can be an export of many conversations.
 _JSON_STRING = r'"(?:[^"\\]|\\.)*+"?'
+_JSON_TRUNCATED_MESSAGE = (
+    rf'\{{\s*"(?:content|value)"\s*:\s*({_JSON_STRING})[\s,]*(?:"\w*[":\s]*)?$'
+)
 _JSON_ROLE = r'"(?:role|from)"\s*:\s*"(?:system|developer)"'
 _JSON_CONTENT = rf'"(?:content|value)"\s*:\s*{_JSON_STRING}'
 _JSON_SYSTEM_PROMPT = re.compile(
@@ -90,19 +93,16 @@ def list_record_texts(record: Any) -> list[str]:
 
 
 def remove_repeated_prompts(lines: Sequence[str], records: Sequence[Any]) -> list[str]:
-    """Remove each JSON string of `lines` that is a prefix of a system prompt in `records`.
-
-    A truncated line can end before the role of its message.
-    """
+    """Remove a message that is truncated before its role, if `records` have it as a prompt."""
     prompts = set(_iterate_system_prompts(_list_strings(records)))
     literals = sorted({json.dumps(p, ensure_ascii=flag) for p in prompts for flag in (False, True)})
 
     def replace_literal(match: re.Match[str]) -> str:
-        index = bisect.bisect_left(literals, literal := match[0])
+        index = bisect.bisect_left(literals, literal := match[1])
         is_prompt = index < len(literals) and literals[index].startswith(literal)
-        return "" if is_prompt and len(literal) > _MIN_SYSTEM_PROMPT_LENGTH else literal
+        return "" if is_prompt and len(literal) > _MIN_SYSTEM_PROMPT_LENGTH else match[0]
 
-    return [re.sub(_JSON_STRING, replace_literal, line) for line in lines]
+    return [re.sub(_JSON_TRUNCATED_MESSAGE, replace_literal, line) for line in lines]
 
 
 def _iterate_system_prompts(strings: Iterable[tuple[str | None, str]]) -> Iterator[str]:
