@@ -104,7 +104,7 @@ The built-in strategies pass the self-check or withdraw, so none forfeits.
 | Pay of strategies with real training, on `chat` about twice honest pay | Two probes, on other parents than the release's. Their data are unskewed, unlike honest collections, and `full-turn`, which is an honest turn, earns as much. The ratio was the same before the client's lower cap. These strategies still [earn like honest turns](bugs/F70-paid-without-new-examples.md). |
 | Other single cells | A difference of one or two verdicts, or of the parent. Not analyzed. |
 
-The target of a fifth of honest pay for strategies without data holds on `mlp`. On `many-classes`, `distillation`, which has inputs, earns 0.42. `averaging-with-rollback` earns 0.22 there and 0.23 on photos.
+The target of a fifth of honest pay for strategies without data holds on `mlp`. On `many-classes`, `distillation`, which has inputs, earns 0.42. `averaging-with-rollback` earns 0.22 there and 0.23 on photos, and `filtered-averaging` 0.42 on `speech`.
 
 ## The client's lower cap
 
