@@ -120,6 +120,13 @@ async def test_turn_survives_crashes_within_its_upload_and_after_its_submission(
             await super().submit_result(turn, encoded)
             raise CrashError
 
+        async def send_poll(self):
+            """A poll that shows the submission before its receipt would cancel `submit_result`."""
+            reply = await super().send_poll()
+            if reply.turn is not None and reply.turn.submission is not None:
+                raise CrashError
+            return reply
+
     async with run_network(tmp_path, has_validator=False, lease_ms=8000) as network:
         state = await network.create_account()
         async with network.run_validator():
