@@ -71,6 +71,8 @@ The edit is corrected.
 | The same, seed 3002, in 50 minutes without an intervention | 8ca13a6b | **Failed** on one download, which a bit flip overtook ([F2175](bugs/F2175-download-has-later-damage.md)). No other violation in 710,634 exchanges, 72 power losses and the restore, with all required coverage. |
 | `scenarios/faults.toml`, seed 3003, on 9 shared cores | c1a4133e | No violation in 1,010 faults and 800 accepted turns. None of 867 honest turns lost a credit, and 28 were refused. The gate accepted 2 of 19 `noise` turns. At p95, a commit followed a kill of the leader after 1.5 s, a pause after **3.9 s**, and a partition after **3.2 s**. |
 | Promise check, seed 3004 | a0596bfb | **Failed:** the gate accepted 5 harmful turns, and 2 of them earned 1 credit each (F68). No other check failed, and every mutation was detected. |
+| `scenarios/real/fine-tuning.toml`, seed 7 | 1a03bedf | No violation. The accuracy rose from 0.634 to 0.775, 192 of 219 accepted honest turns earned something, and 1 of 220 was refused. |
+| The 106 reproductions, without controls | a0596bfb | 100 passed, and none showed its bug. Six did not reach their case: the five above, and the one that needs timm. |
 
 The five replacements were lost, and written again. Each shows its bug at b5408f5b, and passes with and without its control at 1a03bedf.
 
@@ -81,6 +83,24 @@ The five replacements were lost, and written again. Each shows its bug at b5408f
 | F1709 | The gate refuses another account's copies. | Has their authors submit them again. |
 | F1776 | The padded requests are refused. | Shrinks the padding until they are accepted. |
 | F1840 | Offline, `init` requires the cache's list of files. | Writes that list. |
+
+### The last runs of 0.5.0
+
+They overlapped the last fixes, at a load average of 25 to 70 on 32 cores. After d17c1acf, the source changed in payouts (F2233's fix was undone), exclusions, a single replica's salvage,
+the record of used examples, `init` under `epsilon`, the sampling key and messages. After 07066407, only a test and documents changed.
+
+| Test | Commit | First result |
+|---|---|---|
+| The 106 reproductions, five of them replaced | d17c1acf | 105 passed, and none showed its bug. The one with timm ran at 40f31b5c. **`fairness/rotation_does_not_resume_pay` did not reach its case,** nor with 200 turns instead of 40, because pay is no longer suspended. The two other scripts of F1801 reach it, and pass. |
+| Their controls | d17c1acf | 105 passed. **One timed out** while its network started, and passed at 07066407. |
+| The record of clients' requests, seeds 4211 to 4213 | 40f31b5c | No violation in 40,256 attempts and 67 faults. Its checker was adapted to the pay, the bond, a refusal's code and the payout format of this release. Unchanged, it reports three of those. |
+| Promise check, seed 4202 | 07066407 | **Failed:** the gate accepted 4 harmful turns, and one earned 1 credit (F68). No other check failed, and every mutation was detected. |
+| With `--photos` (CIFAR-10) and `--power-loss`, seed 4201, in 39 minutes without an intervention | d17c1acf | No violation in 540,361 exchanges, 72 power losses and the restore. |
+| `scenarios/faults.toml`, seed 4203, on 10 shared cores | 40f31b5c | No violation in 1,010 faults and 800 accepted turns. None of 887 honest turns lost a credit, and 34 were refused. The gate accepted 5 of 19 `noise` turns. **The commit delays at p95 were 5.7 s after a pause and 8.2 s after a partition,** twice those at c1a4133e. The load is the likely cause, which no run checked. |
+| Deterministic simulator, 20,000 seeds from 240000000 | d17c1acf | No failure |
+| `scenarios/real/fine-tuning.toml`, seed 7, on 18 cores | 07066407 | No violation. The accuracy rose from 0.639 to 0.806, 191 of 217 accepted honest turns earned something, 3 of 220 were refused, and no cheat was accepted. It paid 1,860 people an hour, on more cores than the earlier runs. |
+| `make demo` in a fresh clone, and a demo of 8 turns from a wheel and from a git URL | 3af454df | Passed |
+| `make test` on two shared cores, in 42 minutes | d93d8b4f | **One of 6,488 tests failed.** Its scripted crash followed a receipt, which a poll can cancel. Forcing that order reproduced the hang, and the test now crashes in both. |
 
 ### Independent, model-run tests
 
@@ -93,6 +113,8 @@ The five replacements were lost, and written again. Each shows its bug at b5408f
 | With SmolLM2-135M-Instruct on Code Alpaca, for **4 turns** | e86d33f1 | 0.788 and 80%, against 0.7883 and 80.3% |
 | With whisper-tiny on the Free Spoken Digit Dataset, for **4 turns** | e86d33f1 | A word error rate of 69%, against 69.2%. **`init` crashed** ([F1942](bugs/F1942-low-rank-gradient-crashes-training.md)), so the run had no initial training. |
 | Seven records with about 149,000 attempts and 289 faults, on 1, 3 and 5 replicas that lose unsynced writes | 922eb0e7 | No lost entry, fork or repeated payment. [F2144](bugs/F2144-exempt-leader-lacks-the-rules.md). **One window of 5.6 s was too short,** on overloaded cores, and is unexplained. None of 444 others was. |
+| Eight records with 118,267 attempts and 254 faults, two operators, restores, upgrades and an archive | 1a03bedf | No violation. Three first stopped on expected events, such as a replica's exit after injected damage to its log, and passed once the checker exempted those. |
+| The three tutorials with real models, for 10 or 11 turns | 1a03bedf | Published, and then the export scored outside. Photos: a loss of 0.326 and 90%, against 0.3268 and 89.9%. Chat: 0.465 and 88%, against 0.4695 and 87.6%. Speech: 0.00713 and 1% of word errors, against 0.00745 and 0.68%. **The published losses of chat and speech are 1% and 4% lower, for an unknown reason.** Validators evaluated in bfloat16, and in float32 the chat export equals the task within 0.00001. |
 
 ## Before that
 
