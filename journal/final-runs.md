@@ -101,7 +101,7 @@ the record of used examples, `init` under `epsilon`, the sampling key and messag
 | `scenarios/real/fine-tuning.toml`, seed 7, on 18 cores | 07066407 | No violation. The accuracy rose from 0.639 to 0.806, 191 of 217 accepted honest turns earned something, 3 of 220 were refused, and no cheat was accepted. It paid 1,860 people an hour, on more cores than the earlier runs. |
 | `make demo` in a fresh clone, and a demo of 8 turns from a wheel and from a git URL | 3af454df | Passed |
 | `make test` on two shared cores, in 42 minutes | d93d8b4f | **One of 6,488 tests failed.** Its scripted crash followed a receipt, which a poll can cancel. Forcing that order reproduced the hang, and the test now crashes in both. |
-| CI | 9ebe311f | **One test failed:** the gate refused the honest turn after an overturn as `no_benefit`, near its limit (F71). That test's weights differ in each run, and it passed six repetitions. It now allows one inconclusive refusal at no cost, and requires the next turn's acceptance. That tolerates more than before. |
+| CI | 9ebe311f | **One test failed:** the gate refused the honest turn after an overturn as `no_benefit`, near its limit (F71). That test's weights differ in each run, and it passed six repetitions. A version that allowed one such refusal was undone, because a second reader found that it would miss a gate with stale state after an undo. So `test_trigger_overturns_a_backdoor_and_the_chain_continues` can fail again until its weights are deterministic. |
 
 ### Independent, model-run tests
 

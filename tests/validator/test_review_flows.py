@@ -80,10 +80,6 @@ async def test_trigger_overturns_a_backdoor_and_the_chain_continues(tmp_path, ga
         assert (await network.client.get_turn(2)).settlement.outcome is Outcome.OVERTURNED
         await wait_until(network.client.get_head, lambda head: head.version == 4)
         (turn,) = await network.contribute(honest)
-        if turn.is_inconclusive:  # F71: the gate refuses a few honest turns, at no cost.
-            assert (turn.parent_version, turn.settlement.forfeited) == (4, 0)
-            assert gate_inputs[-1][2].compute_hash() == turn.parent_hash
-            (turn,) = await network.contribute(honest, network.create_options(seed=2))
         versions = await network.client.get_versions(0)
         assert (turn.parent_version, turn.version) == (4, 5)
         assert versions[4].inverted_version == 2 or versions[4].restored_version == 1
