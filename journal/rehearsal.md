@@ -50,3 +50,16 @@ confirmed only at zero.
 
 On one thread of a loaded machine the command took 40 s for `examples/network.toml` with 8 turns, 4 to 5
 minutes for the two scenarios' models, and 18 minutes for ResNet-18.
+
+## Removed after 0.5.0
+
+An independent, model-run trial rehearsed DINOv2-small with 300 training photos, and then ran eight real turns. The command predicted
+800 credits with the range "800-800", and the turns earned 194. So few examples give a relay of one turn, which was repeated, and the first
+turn of every chain earned `max_reward`.
+
+| Option | Why not |
+|---|---|
+| Omit each relay's first turn | With 300 examples, no turn remains. |
+| Refuse a relay of under about 30 turns | That needs 10,000 labelled examples, and an operator who has them is not the one who needs a forecast. |
+| Keep only the accuracy | It was outside its own range in 5 of the 9 measurements up to turn 29. Its power law was never tested beyond 141 turns, and chains of 700 turns behave differently. |
+| **Delete the command** | Chosen. `init` still runs trial turns on `OfflineChain`, and prints the upper bound of the cost, which is `max_reward` for each turn. |

@@ -12,21 +12,15 @@ from msgspec.structs import asdict
 
 from mirelay.cli.common import exclusive_json_option, print_result, run_command
 from mirelay.cli.network import control, credits, members, recipes
-from mirelay.cli.network.options import create_progress_reporter, directory_option
+from mirelay.cli.network.options import directory_option
 from mirelay.cli.network.phase_reporter import PhaseReporter
-from mirelay.cli.network.text import (
-    format_estimate,
-    format_health,
-    format_rehearsal,
-    format_training,
-)
+from mirelay.cli.network.text import format_estimate, format_health, format_training
 from mirelay.operator.administration import Operator
 from mirelay.operator.configuration.layout import NetworkLayout
 from mirelay.operator.configuration.parameter_rules import check_gate_timeout, check_parameter_rules
 from mirelay.operator.configuration.specification import NetworkSpecification
 from mirelay.operator.genesis.phases import PhaseRunner
 from mirelay.operator.monitoring.diagnosis import fetch_conclusive_health, find_stall, list_findings
-from mirelay.operator.rehearsals.forecasts import list_forecasts
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Role
 from mirelay.protocol.tokens import encode_invite
@@ -90,40 +84,6 @@ def create_network(specification: Path, is_dry_run: bool, directory: Path, as_js
         "initial_training": model.training,
     }
     print_result(result, as_json, "\n".join(lines))
-
-
-@network.command("rehearse")
-@click.argument("specification", type=click.Path(exists=True, dir_okay=False, path_type=Path))
-@click.option(
-    "--turn-count",
-    type=click.IntRange(4, 10_000),
-    default=32,
-    show_default=True,
-    help="The least number of turns to run.",
-)
-@click.option(
-    "--collection-size",
-    type=click.IntRange(1, 10**9),
-    default=256,
-    show_default=True,
-    help="The mean number of examples that a contributor has.",
-)
-@exclusive_json_option
-def print_rehearsal(
-    specification: Path, turn_count: int, collection_size: int, as_json: bool
-) -> None:
-    """Predict the quality and the costs of SPECIFICATION from its own data. Creates no network."""
-    phases = PhaseRunner(PhaseReporter().report_progress)
-    with _open_specification(specification, phases) as settings:
-        from mirelay.operator.rehearsals.rehearsal import rehearse_network  # It loads torch.
-
-        reporter = create_progress_reporter("Rehearsing")
-        rehearsal, estimate = rehearse_network(
-            settings, turn_count, collection_size, phases, reporter
-        )
-    forecasts = list_forecasts(rehearsal, estimate)
-    text = "\n".join(format_rehearsal(rehearsal, forecasts))
-    print_result({"measured": rehearsal, "extrapolated": forecasts}, as_json, text)
 
 
 @contextmanager

@@ -69,19 +69,6 @@ def describe_settings(settings: Struct) -> Output:
     return settings, [f"{key}: {value}" for key, value in asdict(settings).items()]
 
 
-def create_progress_reporter(label: str) -> Callable[[float], None]:
-    """Return a callback that prints the finished share to standard error, in steps of 5%."""
-    printed_share = -1.0
-
-    def report_progress(share: float) -> None:
-        nonlocal printed_share
-        if share >= printed_share + 0.05:
-            click.echo(f"{label}: {share:.0%}", err=True)
-            printed_share = share
-
-    return report_progress
-
-
 def describe_receipt(action: str, receipt: Receipt, *lines: str) -> Output:
     return receipt, [f"{action} at ledger index {receipt.ledger_index}.", *lines]
 

@@ -1,8 +1,6 @@
 """The text output of `network init` and `network status`."""
 
-from collections import Counter
 from collections.abc import Iterator, Sequence
-from datetime import timedelta
 
 import msgspec
 from rich.filesize import decimal as format_size
@@ -10,7 +8,6 @@ from rich.filesize import decimal as format_size
 from mirelay.operator.genesis.estimates import DailyEstimate, Quality, TrainingSummary
 from mirelay.operator.monitoring.diagnosis import Finding
 from mirelay.operator.monitoring.health import NetworkHealth, ReplicaHealth
-from mirelay.operator.rehearsals.forecasts import Forecast, Prediction, Rehearsal
 from mirelay.protocol.evaluations import describe_evaluation
 
 
@@ -22,48 +19,6 @@ def format_training(summary: TrainingSummary) -> Iterator[str]:
     )
     if not summary.is_converged:
         yield "The loss was still falling. A higher initial_training_seconds gives a better model."
-
-
-def format_rehearsal(rehearsal: Rehearsal, forecasts: Sequence[Forecast]) -> Iterator[str]:
-    start, reasons = rehearsal.relay_start, rehearsal.failure_reasons
-    causes = "".join(f", {count} with {code}" for code, count in Counter(reasons).items())
-    core_count = forecasts[0].validator_cpu_s / forecasts[0].elapsed_s
-    yield "Measured, on your examples alone:"
-    yield from (f"  {line}" for line in format_training(rehearsal.alone))
-    yield "Measured, in a relay of skewed collections of your examples:"
-    yield f"  Trained alone on {start.example_count:,} examples: {_format_quality(start.quality)}"
-    yield (
-        f"  After {rehearsal.relay_turn_count} turns of {rehearsal.examples_per_turn:,.0f} further "
-        f"examples: {_format_quality(rehearsal.relay_quality)}"
-    )
-    yield f"  {len(reasons)} of {rehearsal.turn_count} honest turns failed{causes}."
-    yield (
-        f"  A turn earned {rehearsal.credits_per_turn:.0f} credits, and its validation took "
-        f"{rehearsal.validator_cpu_s_per_turn:.2f} CPU seconds, or {core_count:.2f} cores."
-    )
-    yield "Extrapolated from version 0, for a full queue of honest machines as fast as this one:"
-    rows = [("Time", "Turns", "Loss", "Accuracy", "Credits", "Validator CPU", "Disk", "Traffic")]
-    rows += [
-        (
-            str(timedelta(seconds=round(item.elapsed_s))),
-            f"{item.turn_count:,}",
-            _format_prediction(item.loss, "#.3g"),
-            _format_prediction(item.accuracy, ".0%") if item.accuracy else "",
-            "{:,}-{:,}".format(*item.credit_range),
-            str(timedelta(seconds=round(item.validator_cpu_s))),
-            format_size(item.disk_bytes),
-            format_size(item.traffic_bytes),
-        )
-        for item in forecasts
-    ]
-    widths = [max(map(len, column)) + 2 for column in zip(*rows, strict=True)]
-    yield from ("".join(map(str.rjust, row, widths)) for row in rows)
-    yield "Loss and accuracy continue the relay's trend. Their ranges halve and double it."
-    yield "Real networks gained less in the first 30 turns, and used up to 3 times the CPU."
-
-
-def _format_prediction(value: Prediction, format_spec: str) -> str:
-    return f"{value.expected:{format_spec}} ({value.low:{format_spec}}-{value.high:{format_spec}})"
 
 
 def _format_quality(quality: Quality) -> str:

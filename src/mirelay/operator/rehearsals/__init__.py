@@ -1,1 +1,1 @@
-"""Predicts a network from an offline chain on the operator's own examples."""
+"""Runs turns on an offline chain, without a network."""
