@@ -13,7 +13,7 @@ from mirelay.protocol import api
 from mirelay.protocol.commands import JoinQueue
 from mirelay.protocol.errors import ErrorCode
 from tests.client.mock_network import refuse_with
-from tests.client.test_slow_paths import KEY, REPLY, TIMEOUT_S
+from tests.support.client.slow_paths import KEY, REPLY, TIMEOUT_S
 
 
 class FullCheckpointFile(CheckpointFile):

@@ -7,7 +7,7 @@ import pytest
 from mirelay.client import download_rates
 from mirelay.client.transfers import download_blob
 from mirelay.protocol.api import PACED_RATE_HEADER
-from tests.client.test_slow_paths import DATA, TIMEOUT_S, limit_rate
+from tests.support.client.slow_paths import DATA, TIMEOUT_S, limit_rate
 
 
 def announce_rate(mock, bytes_per_s, requests):

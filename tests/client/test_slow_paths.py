@@ -2,52 +2,24 @@
 
 import asyncio
 import itertools
-import random
 import threading
 
 import pytest
-from aiohttp import web
 
 from mirelay.client import failover, poll_router
 from mirelay.client.checkpoint_file import CheckpointFile
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.transfers import download_blob, upload_segment
 from mirelay.protocol import api
-from mirelay.protocol.checkpoints import HASH_HEADER
 from mirelay.protocol.commands import JoinQueue
 from mirelay.protocol.errors import ErrorCode, RequestError
-from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.tokens import Invite
 from tests.client.mock_network import REPLICA_ID, create_json_response, withhold_response
-
-DATA = random.Random(0).randbytes(100_000)
-KEY = SigningKey(bytes(32))
-REPLY = api.PresenceReply(api.QueueState.CALLED, 1000, 0, 0, "", priority_token="token")
-TIMEOUT_S = 20  # Each fault would last for several minutes.
+from tests.support.client.slow_paths import DATA, KEY, REPLY, TIMEOUT_S, limit_rate, start_stream
 
 
 def create_presence():
     return api.Presence("laptop", 0)
-
-
-async def start_stream(mock, request, response):
-    headers = {**response.headers, api.INDEX_HEADER: "1", HASH_HEADER: mock.network_id}
-    stream = web.StreamResponse(status=response.status, headers=headers)
-    stream.content_length = len(response.body)
-    await stream.prepare(request)
-    return stream
-
-
-def limit_rate(mock):
-    async def send_slowly(request, handler):
-        response = await handler(request)
-        stream = await start_stream(mock, request, response)
-        for offset in range(len(response.body)):
-            await stream.write(response.body[offset : offset + 1])
-            await asyncio.sleep(0.1)
-        return stream
-
-    return send_slowly
 
 
 def truncate_bodies(mock, byte_count):

@@ -6,15 +6,7 @@ import pytest
 from mirelay.client.errors import InvalidResponseError
 from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.protocol.errors import RequestError
-
-
-async def check_version(mock, synchronizer, version):
-    """Return the snapshots and the number of segments that `version` downloaded."""
-    mock.requests.clear()
-    weights = await synchronizer.get_weights(version)
-    assert weights.compute_hash() == mock.versions[version].weights_hash
-    snapshots = {int(request.path.split("/")[3]) for request in mock.list_requests("/weights")}
-    return snapshots, len({request.path for request in mock.list_requests("/blobs")})
+from tests.support.client.synchronizer import check_version
 
 
 async def test_replay_starts_from_the_cheaper_of_a_snapshot_and_local_weights(mock, synchronizer):

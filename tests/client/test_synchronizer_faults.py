@@ -11,7 +11,7 @@ from mirelay.protocol.api import NetworkDescription
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.records import Archive
 from tests.client.mock_network import create_json_response
-from tests.client.test_synchronizer import check_version
+from tests.support.client.synchronizer import check_version
 from tests.support.waiting import TIMEOUT_S
 
 

@@ -11,14 +11,7 @@ from mirelay.consensus.messages import (
 )
 from mirelay.consensus.progress import MAX_WINDOW_BYTES
 from tests.consensus.cluster import BLOB_PREFIX, Cluster
-
-
-def start_cluster(replica_count=3, **options):
-    """Return a converged cluster, the leader's id and the followers' ids."""
-    cluster = Cluster(replica_count, **options)
-    leader_id = cluster.wait_for_convergence()
-    cluster.run_for(10)
-    return cluster, leader_id, [other for other in cluster.replica_ids if other != leader_id]
+from tests.support.consensus.availability import start_cluster
 
 
 def record_messages(cluster):

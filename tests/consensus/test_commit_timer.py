@@ -4,13 +4,8 @@ import pytest
 
 from mirelay.consensus.commit_timer import COMMIT_TIMEOUT_MS, CommitTimer
 from mirelay.consensus.messages import AppendRequest
-from tests.consensus.cluster import BLOB_PREFIX
-from tests.consensus.test_availability import start_cluster
-
-
-def propose_unavailable_blob(cluster, leader_id):
-    cluster.is_blob_available = lambda payload: False
-    return cluster.propose_payload(leader_id, BLOB_PREFIX)
+from tests.support.consensus.availability import start_cluster
+from tests.support.consensus.commit_timer import propose_unavailable_blob
 
 
 @pytest.mark.parametrize("allowance_ms", [0, 20_000])

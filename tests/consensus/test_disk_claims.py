@@ -7,8 +7,8 @@ import pytest
 from mirelay.consensus import disk_claims
 from mirelay.consensus.messages import AppendRequest, TermNotice
 from tests.consensus.checker import ViolationError
-from tests.consensus.test_availability import start_cluster
-from tests.consensus.test_safety import elect_replica, heal_cluster, restart_replica
+from tests.support.consensus.availability import start_cluster
+from tests.support.consensus.safety import elect_replica, heal_cluster, restart_replica
 
 
 def switch_machine(cluster, replica_id, machine=None):

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.consensus.test_availability import start_cluster
+from tests.support.consensus.availability import start_cluster
 
 
 @pytest.mark.parametrize("replica_count", [3, 5])

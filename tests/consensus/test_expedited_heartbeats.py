@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from mirelay.consensus.messages import MAX_PAYLOAD_BYTES, AppendRequest
-from tests.consensus.test_availability import start_cluster
+from tests.support.consensus.availability import start_cluster
 
 BYTES_PER_MS = 250
 

@@ -18,7 +18,7 @@ from mirelay.consensus.log_loss import read_log_loss
 from mirelay.consensus.log_store import SqliteLogStore
 from mirelay.consensus.messages import Entry
 from mirelay.replica.disk import log_scrubber
-from tests.consensus.test_log_store import ENTRIES, HARD_STATE, corrupt_entry, read_all_entries
+from tests.support.consensus.log_store import ENTRIES, HARD_STATE, corrupt_entry, read_all_entries
 
 NEXT_WRITE = LogWrite(HardState(term=10), (Entry(len(ENTRIES) + 1, 10, b"next"),))
 

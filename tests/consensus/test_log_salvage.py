@@ -14,7 +14,7 @@ from mirelay.consensus.log import HardState, LogLoss, LogWrite
 from mirelay.consensus.log_loss import read_log_loss
 from mirelay.consensus.log_store import SqliteLogStore
 from mirelay.consensus.messages import Entry
-from tests.consensus.test_log_store import ENTRIES, HARD_STATE, read_all_entries
+from tests.support.consensus.log_store import ENTRIES, HARD_STATE, read_all_entries
 
 PAGE_BYTES = 4096
 

@@ -15,14 +15,13 @@ from mirelay.consensus.errors import (
     LogFormatError,
     LogWriteError,
 )
-from mirelay.consensus.log import HardState, LogWrite, Vote, WriteId
+from mirelay.consensus.log import HardState, LogWrite
 from mirelay.consensus.log_files import backup_log
 from mirelay.consensus.log_store import SqliteLogStore
 from mirelay.consensus.messages import Entry, Rejoin
 from tests.consensus.memory_log_store import MemoryLogStore
+from tests.support.consensus.log_store import ENTRIES, HARD_STATE, corrupt_entry, read_all_entries
 
-HARD_STATE = HardState(9, Vote(1, 2**64 - 1), 20, WriteId(5, 2), WriteId(5, 1))
-ENTRIES = [Entry(index, 1 + index // 10, b"payload %03d" % index * 20) for index in range(1, 61)]
 WRITER_SCRIPT = """
 import itertools, pathlib, sys
 from mirelay.consensus.log import HardState, LogWrite
@@ -33,15 +32,6 @@ for index in itertools.count(1):
     store.write(LogWrite(HardState(term=index), (Entry(index, index, bytes(100)),)))
     print(index, flush=True)
 """
-
-
-def read_all_entries(store):
-    return store.get_entries(1, store.get_last_index() + 1, sys.maxsize)
-
-
-def corrupt_entry(path, index):
-    with closing(sqlite3.connect(path)) as connection, connection:
-        connection.execute("UPDATE entries SET data = zeroblob(9) WHERE id = ?", (index,))
 
 
 def check_reopened_log(path):

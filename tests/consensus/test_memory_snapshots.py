@@ -8,7 +8,7 @@ from mirelay.consensus.errors import HistoryConflictError
 from mirelay.consensus.node import RaftNode
 from mirelay.consensus.peer_clocks import PeerClocks
 from tests.consensus.checker import ViolationError
-from tests.consensus.test_safety import heal_cluster, restart_replica, start_cluster
+from tests.support.consensus.safety import heal_cluster, restart_replica, start_cluster
 
 
 def restore_beside_lagging_peer(

@@ -4,8 +4,8 @@ import pytest
 
 from mirelay.consensus.commit_timer import COMMIT_TIMEOUT_MS
 from tests.consensus.cluster import BLOB_PREFIX
-from tests.consensus.test_availability import start_cluster
-from tests.consensus.test_commit_timer import propose_unavailable_blob
+from tests.support.consensus.availability import start_cluster
+from tests.support.consensus.commit_timer import propose_unavailable_blob
 
 
 @pytest.mark.parametrize(

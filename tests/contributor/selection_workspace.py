@@ -17,7 +17,7 @@ from mirelay.contributor.worker import Worker
 from mirelay.tasks.photos.index import EmptyIndexError, update_index
 from mirelay.tasks.photos.options import PHOTO_OPTION_TYPES
 from mirelay.tasks.task import parse_options
-from tests.contributor.test_review import OPTIONS, create_specification
+from tests.support.contributor.review import OPTIONS, create_specification
 
 TASK = create_specification()
 

@@ -7,10 +7,10 @@ import sys
 import pytest
 
 from mirelay.tasks.text import dataset as text_dataset
-from tests.contributor import test_changes_during_loading
+from tests.support.contributor import changes_during_loading as shared_changes_during_loading
 
-create_worker = test_changes_during_loading.create_worker
-custom_loader = test_changes_during_loading.custom_loader
+create_worker = shared_changes_during_loading.create_worker
+custom_loader = shared_changes_during_loading.custom_loader
 
 LINE = b"A line.\n"
 

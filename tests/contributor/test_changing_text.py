@@ -16,11 +16,11 @@ from mirelay.contributor.turn_examples import TurnExampleCheck
 from mirelay.contributor.work import WorkOptions
 from mirelay.protocol.records import Turn
 from mirelay.tasks.data.selection import DataSelection
-from tests.contributor.test_key_backup import INVITE
-from tests.contributor.test_review import create_specification, list_keys, start_session
-from tests.contributor.test_used_text import create_text
+from tests.support.contributor.key_backup import INVITE
+from tests.support.contributor.review import create_specification, list_keys, start_session
+from tests.support.contributor.used_text import create_text
+from tests.support.tasks.chat import import_chat
 from tests.tasks.sequence_models import create_conversation, write_records
-from tests.tasks.test_chat import import_chat
 
 OPENING = "Please act as my travel assistant."
 

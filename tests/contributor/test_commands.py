@@ -1,9 +1,7 @@
 """The commands of a contributor and of an auditor, as separate processes."""
 
-import asyncio
 import json
 import re
-import sys
 
 import pytest
 from click.testing import CliRunner
@@ -17,22 +15,7 @@ from mirelay.protocol.commands import JoinQueue
 from mirelay.protocol.tokens import encode_invite, encode_voucher
 from mirelay.weights.snapshot import load_weights
 from tests.contributor.network import BALANCE
-
-
-async def run_python(directory, *arguments):
-    process = await asyncio.create_subprocess_exec(
-        sys.executable,
-        *map(str, arguments),
-        cwd=directory,
-        stdout=asyncio.subprocess.PIPE,
-        stderr=asyncio.subprocess.PIPE,
-    )
-    try:
-        stdout, stderr = await process.communicate()
-    finally:
-        if process.returncode is None:
-            process.kill()
-    return process.returncode, stdout.decode(), stderr.decode()
+from tests.support.contributor.commands import run_python
 
 
 @pytest.fixture

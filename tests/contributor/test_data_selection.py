@@ -21,8 +21,8 @@ from mirelay.tasks.photos.decoding import create_thumbnail
 from mirelay.tasks.photos.index import update_index
 from mirelay.tasks.photos.options import PhotoOptions
 from tests.contributor.network import run_network
-from tests.contributor.test_privacy import IMAGE_SIZE, TASK_OPTIONS, adapt_to_photos
 from tests.support.commands import run_mirelay_process
+from tests.support.contributor.privacy import IMAGE_SIZE, TASK_OPTIONS, adapt_to_photos
 from tests.tasks.photo_files import write_photos
 
 TEXT_TASK = TaskSpecification("next-byte", '{"depth":1}', "", "")

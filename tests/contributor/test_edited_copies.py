@@ -14,19 +14,14 @@ from mirelay.contributor.state import StateDirectory
 from mirelay.tasks.sequences.readers import create_reader
 from mirelay.tasks.text.files import scan_text_files
 from mirelay.tasks.text.formats import TextFormat
-from tests.contributor.test_review import create_specification, list_keys, start_session
-from tests.contributor.test_used_text import EDITS, TEXT, Contribution, create_text
+from tests.support.contributor.edited_copies import chat as chat
+from tests.support.contributor.edited_copies import list_usable_texts
+from tests.support.contributor.review import create_specification, list_keys, start_session
+from tests.support.contributor.used_text import EDITS, TEXT, Contribution, create_text
 from tests.support.known_bugs import expect_failure
+from tests.support.tasks.recording_segments import convert_recording
+from tests.support.tasks.speech import task  # noqa: F401
 from tests.tasks.sequence_models import create_conversation, write_records, write_tone
-from tests.tasks.test_chat import import_chat
-from tests.tasks.test_recording_segments import convert_recording
-from tests.tasks.test_speech import task  # noqa: F401
-
-
-@pytest.fixture(scope="module")
-def chat(tmp_path_factory):
-    options = import_chat(tmp_path_factory.mktemp("chat"))[0].task._options
-    return create_specification("chat", options)
 
 
 @pytest.fixture
@@ -182,17 +177,6 @@ async def test_exclusion_covers_edited_copies_of_a_file(chat, tmp_path, name):
     else:
         with refresh_selection(state, specification, root).activate():
             assert [file.path for file in scan_text_files(root).files] == [b"other.txt"]
-
-
-def list_usable_texts(tmp_path, excluded_text, **other_texts):
-    (root := tmp_path / "data").mkdir()
-    (state := StateDirectory(tmp_path / "state")).path.mkdir()
-    for name, text in {"excluded": excluded_text, **other_texts}.items():
-        (root / f"{name}.txt").write_text(text)
-    specification = create_specification("next-byte", {})
-    confirm_selection(state, specification, root, exclude=["excluded.txt"])
-    with refresh_selection(state, specification, root).activate():
-        return [file.path for file in scan_text_files(root).files]
 
 
 def test_exclusion_covers_an_earlier_and_shorter_copy(tmp_path):

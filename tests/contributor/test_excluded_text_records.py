@@ -11,9 +11,9 @@ from mirelay.contributor.review.session import Decision
 from mirelay.contributor.state import StateDirectory
 from mirelay.contributor.worker import Worker
 from mirelay.tasks.data.selection import DataSelection, Exclusion, Review
-from tests.contributor.test_edited_copies import chat, list_usable_texts  # noqa: F401
-from tests.contributor.test_review import list_keys, start_session
-from tests.contributor.test_used_text import create_text
+from tests.support.contributor.edited_copies import chat, list_usable_texts  # noqa: F401
+from tests.support.contributor.review import list_keys, start_session
+from tests.support.contributor.used_text import create_text
 from tests.support.known_bugs import expect_failure
 from tests.tasks.sequence_models import create_conversation, write_records
 

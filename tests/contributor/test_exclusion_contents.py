@@ -26,9 +26,9 @@ from mirelay.tasks.photos.decoding import SkipReason
 from mirelay.tasks.sequences.readers import create_reader
 from mirelay.tasks.text.excluded_files import compute_file_fingerprints, read_excluded_text
 from mirelay.tasks.text.files import TEXT_SUFFIXES, scan_text_files
-from tests.contributor.test_edited_copies import chat as chat
-from tests.contributor.test_exclusion_rule import draw_letters, list_excluded_items
-from tests.contributor.test_used_text import create_text
+from tests.support.contributor.edited_copies import chat as chat
+from tests.support.contributor.exclusion_rule import draw_letters, list_excluded_items
+from tests.support.contributor.used_text import create_text
 from tests.support.known_bugs import expect_failure
 from tests.tasks.sequence_models import create_conversation, write_records
 

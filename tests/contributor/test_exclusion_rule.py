@@ -2,7 +2,6 @@
 
 import json
 import random
-import string
 import textwrap
 import tracemalloc
 
@@ -16,18 +15,13 @@ from mirelay.contributor.review.session import Decision
 from mirelay.contributor.selections import get_record_key, load_selection, update_review
 from mirelay.contributor.state import StateDirectory
 from mirelay.tasks.data.selection import DataSelection, Exclusion, Review
-from mirelay.tasks.photos.decoding import SkipReason
-from mirelay.tasks.sequences.readers import create_reader
 from mirelay.tasks.text.edited_copies import compute_fingerprints, has_excluded_text
-from tests.contributor.test_edited_copies import chat  # noqa: F401
-from tests.contributor.test_review import list_keys, start_session
+from tests.support.contributor.edited_copies import chat  # noqa: F401
+from tests.support.contributor.exclusion_rule import draw_letters, list_excluded_items
+from tests.support.contributor.review import list_keys, start_session
 from tests.tasks.sequence_models import create_conversation, write_records
 
 KINDS = ("file", "record", "prompt", "reply", "exchange")
-
-
-def draw_letters(generator, count):
-    return "".join(generator.choices(string.ascii_lowercase, k=count))
 
 
 def draw_excerpt(generator, text, length):
@@ -134,14 +128,6 @@ async def test_rule_holds_between_all_kinds(specification, tmp_path, excluded_ki
             name = write_item(root.parent, f"{kind}{index}", kind, item, generator)
             expected_names.update([name.encode()] * is_covered)
     assert list_excluded_items(specification, tmp_path) == expected_names
-
-
-def list_excluded_items(specification, tmp_path):
-    reader = create_reader("chat", json.loads(specification.options_json))
-    with load_selection(StateDirectory(tmp_path / "state"), tmp_path / "data").activate():
-        reader.read_path(tmp_path / "data")
-    items = reader.skipped_items
-    return {path for path, reason in items if reason == SkipReason.REVIEWED and path != b"omit"}
 
 
 def test_only_an_excluded_file_excludes_a_system_prompt(specification, tmp_path):

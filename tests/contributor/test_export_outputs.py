@@ -11,7 +11,7 @@ import pytest
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.exports import export_ledger, export_model
 from mirelay.client.synchronizer import WeightsSynchronizer
-from tests.contributor.test_commands import run_python
+from tests.support.contributor.commands import run_python
 
 EXPORTS = {"ledger": export_ledger, "model": lambda client, path: export_model(client, path, 0)}
 

@@ -3,15 +3,11 @@ from msgspec.structs import replace
 
 from mirelay.contributor.check import findings
 from mirelay.contributor.check.findings import Verdict
-from mirelay.contributor.check.practice import PracticeResult
 from mirelay.contributor.requirements import Limits, LinkRequirements, Requirements
 from mirelay.weights.manifest import Manifest, TensorRole, TensorSpec
-from tests.deterministic.network_definition import PARAMETERS, create_genesis
+from tests.deterministic.network_definition import create_genesis
+from tests.support.contributor.findings import RESULT, TERMS
 
-TERMS = replace(
-    PARAMETERS, pipeline_depth=1, turn_duration_ms=180_000, turn_timeout_ms=290_000, slot_ms=110_000
-)
-RESULT = PracticeResult(True, "", 0, 1000, 100, 300, 300, 150.0, 20.0, "cpu in float32")
 MBIT_S = 125_000
 
 

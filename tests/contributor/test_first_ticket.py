@@ -13,7 +13,7 @@ from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.records import Outcome
 from tests.contributor.network import run_network
 from tests.contributor.scripted import ScriptedContributor
-from tests.contributor.test_commands import run_python
+from tests.support.contributor.commands import run_python
 
 
 async def test_deposit_raised_after_its_announcement_needs_agreement(network):

@@ -25,7 +25,6 @@ from mirelay.contributor.selections import load_records
 from mirelay.contributor.state import StateDirectory, StateError
 from mirelay.protocol.commands import JoinQueue, SubmitTurn
 from mirelay.protocol.signing import SigningKey
-from mirelay.protocol.tokens import Invite
 from mirelay.storage.keys import KeyFileError
 from tests.contributor.network import run_network
 from tests.contributor.selection_workspace import TASK
@@ -36,10 +35,10 @@ from tests.support.commands import (
     run_mirelay_json,
     run_mirelay_process,
 )
+from tests.support.contributor.key_backup import INVITE, restore_with_new_data
 from tests.support.known_bugs import expect_failure
 from tests.tasks.photo_files import write_photos
 
-INVITE = Invite("a" * 64, "authority", ("https://127.0.0.1:1",))
 KEY = SigningKey(bytes(range(32)))
 TEXT = encode_backup(KEY, INVITE)
 PASSPHRASE = "four random words, Zoë"
@@ -246,13 +245,6 @@ async def start_session(network, state):
     with state.lock_device() as device:
         session = Session(device, network.create_options().data_path, None, Limits())
         await session.verify_contribution(None)
-
-
-async def restore_with_new_data(state, directory):
-    backup_path = directory.path.with_name("key.txt")
-    backup_path.write_text(encode_backup(state.load_key(), state.load_invite()))
-    arguments = ("key", "restore", backup_path, "--new-data", "--directory", directory.path)
-    assert (await asyncio.to_thread(run_mirelay, *arguments)).exit_code == 0
 
 
 async def test_state_directory_from_an_earlier_backup_refuses_its_outdated_record(tmp_path):

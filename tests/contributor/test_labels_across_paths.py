@@ -8,7 +8,7 @@ from mirelay.contributor import decision_contents
 from mirelay.contributor.review.session import Decision, ReviewSession
 from tests.contributor.selection_workspace import TASK, pack_ids, try_upload
 from tests.contributor.selection_workspace import workspace as workspace
-from tests.contributor.test_review import list_keys
+from tests.support.contributor.review import list_keys
 from tests.tasks.photo_files import write_photos
 
 

@@ -21,11 +21,11 @@ from mirelay.contributor.submission import SelfCheckError
 from mirelay.tasks.photos.decoding import create_thumbnail
 from tests.contributor.selection_workspace import pack_ids, try_upload
 from tests.contributor.selection_workspace import workspace as workspace
-from tests.contributor.test_review import create_specification, list_keys, start_session
+from tests.support.contributor.review import create_specification, list_keys, start_session
+from tests.support.tasks.chat import import_chat
+from tests.support.tasks.speech import import_speech
 from tests.tasks.photo_files import write_photos
 from tests.tasks.sequence_models import create_conversation, write_records
-from tests.tasks.test_chat import import_chat
-from tests.tasks.test_speech import import_speech
 
 
 @pytest.fixture

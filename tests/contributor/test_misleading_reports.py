@@ -17,7 +17,7 @@ from mirelay.protocol.api import QueueState
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.replica.serving.pacing import INITIAL_BYTES_PER_S, BulkPacer
 from tests.contributor.network import open_device
-from tests.contributor.test_core import Device
+from tests.support.contributor.core import Device
 
 
 @pytest.mark.parametrize(("age_ms", "expected"), [(0, "Another machine"), (60_000, "not answer")])

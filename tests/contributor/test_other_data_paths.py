@@ -10,7 +10,7 @@ from mirelay.contributor.selections import get_record_key
 from mirelay.contributor.turn_examples import TurnExampleCheck
 from tests.contributor.selection_workspace import pack_ids, try_upload
 from tests.contributor.selection_workspace import workspace as workspace
-from tests.contributor.test_review import create_specification
+from tests.support.contributor.review import create_specification
 from tests.tasks.photo_files import write_photos
 
 

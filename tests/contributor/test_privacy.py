@@ -5,23 +5,22 @@ import collections
 import re
 import ssl
 
-import numpy as np
 import pytest
 import zstandard
-from msgspec.structs import replace
 from PIL import Image, PngImagePlugin
 
 from mirelay.cli.sessions import Session
 from mirelay.contributor.requirements import Limits
-from mirelay.tasks.photos.dataset import PhotoDataset, write_pack
 from mirelay.tasks.photos.index import update_index
 from mirelay.tasks.photos.options import PRESETS, PhotoOptions, Preset
 from tests.contributor.network import run_network
-from tests.tasks.photo_files import create_image
+from tests.support.contributor.privacy import (
+    IMAGE_SIZE,
+    TASK_OPTIONS,
+    adapt_to_photos,
+    create_pixels,
+)
 
-IMAGE_SIZE = 16
-STEP_COUNT = 24
-TASK_OPTIONS = {"preset": "test", "batch_size": 16, "epoch_count": 4}
 PHOTO_COUNT = 100  # One turn reads every photo.
 MARKERS = {
     name: f"MARK{name}7f3a9c1e".encode()
@@ -42,30 +41,6 @@ def sent_plaintext(monkeypatch):
 
     monkeypatch.setattr(ssl.SSLObject, "write", record_write)
     return connections
-
-
-def create_pixels(seed):
-    return np.array(create_image(seed, (IMAGE_SIZE, IMAGE_SIZE)))
-
-
-def adapt_to_photos(specification):
-    paths, options = {}, PhotoOptions(**TASK_OPTIONS)
-    seed_ranges = {
-        "training_data": range(1000),
-        "secret_data": range(1000, 5096),
-    }
-    for key, seeds in seed_ranges.items():
-        paths[key] = getattr(specification, key).with_suffix(".safetensors")
-        images = [create_pixels(seed) for seed in seeds]
-        dataset = PhotoDataset([], np.zeros(len(images), np.int64), images.__getitem__)
-        write_pack(dataset, options, paths[key])
-    return replace(
-        specification,
-        task="masked-photos",
-        task_options=TASK_OPTIONS,
-        step_count=STEP_COUNT,
-        **paths,
-    )
 
 
 def write_marked_photos(parent):

@@ -21,8 +21,8 @@ from mirelay.protocol.network import RecipeRecord
 from mirelay.tasks.task import TaskError
 from tests.contributor.network import TIMEOUT_S, run_validator
 from tests.contributor.scripted import CrashingContributor, ScriptedContributor
-from tests.contributor.test_key_backup import restore_with_new_data
 from tests.support.commands import run_mirelay
+from tests.support.contributor.key_backup import restore_with_new_data
 
 
 @pytest.fixture

@@ -2,7 +2,7 @@ import pytest
 
 from mirelay.contributor import effects
 from mirelay.protocol.api import SlotState
-from tests.contributor.test_core import RESULT, Device
+from tests.support.contributor.core import RESULT, Device
 
 
 def create_device():

@@ -4,7 +4,6 @@ import asyncio
 import shutil
 
 import aiohttp
-import msgspec
 import pytest
 from PIL import Image
 from playwright.async_api import expect
@@ -12,11 +11,10 @@ from playwright.async_api import expect
 from mirelay.contributor.decision_contents import read_photo_id
 from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.review.server import serve_review
-from mirelay.contributor.review.session import Decision, Query, ReviewSession
+from mirelay.contributor.review.session import Decision
 from mirelay.contributor.review.suggestions import ClassSuggester
 from mirelay.contributor.selections import load_selection, lock_review, save_selection
 from mirelay.contributor.state import StateDirectory, StateError
-from mirelay.protocol.network import TaskSpecification
 from mirelay.tasks.data.selection import DataSelection
 from mirelay.tasks.photos.cache import ThumbnailCache, get_cache_path
 from mirelay.tasks.registry import load_task
@@ -24,33 +22,13 @@ from mirelay.tasks.training.runner import ModelRunner
 from tests.contributor.network import run_in_background
 from tests.contributor.scripted import wait_for_condition
 from tests.dashboard.conftest import page as page
+from tests.support.contributor.review import OPTIONS, create_specification, list_keys, start_session
+from tests.support.tasks.chat import import_chat
+from tests.support.tasks.speech import import_speech
 from tests.tasks.photo_files import create_image, write_photos
 from tests.tasks.sequence_models import create_conversation, write_records
-from tests.tasks.test_chat import import_chat
-from tests.tasks.test_speech import import_speech
 
-OPTIONS = {"preset": "micro", "class_names": ["cat", "dog"]}
 MARKUP = "<img src=x onerror=alert(1)>.jpg"
-
-
-def create_specification(name="photo-classes", options=OPTIONS):
-    return TaskSpecification(
-        name=name,
-        calibration_json="",
-        secret_data_hash="0" * 64,
-        options_json=msgspec.json.encode(options).decode(),
-    )
-
-
-async def start_session(tmp_path, task=None, name="data"):
-    (state := StateDirectory(tmp_path / "state")).path.mkdir(exist_ok=True)
-    session = ReviewSession(state, task or create_specification(), tmp_path / name)
-    await session.load_items()
-    return session
-
-
-def list_keys(session, view="used"):
-    return {item["name"]: item["key"] for item in session.create_page(Query(view))["items"]}
 
 
 def load_labels(tmp_path):

@@ -1,20 +1,17 @@
 """The background service, with a stand-in for `systemctl`."""
 
-import asyncio
 import datetime
 import json
-import os
 import plistlib
-import sys
-from contextlib import asynccontextmanager
 from xml.etree import ElementTree
 
 import pytest
 
 from mirelay.contributor.service.managers import LaunchdManager, TaskSchedulerManager
-from mirelay.contributor.service.settings import LOG_FILE_NAME, load_settings, parse_hours
-from tests.contributor.network import EXAMPLES_PER_TURN, TIMEOUT_S, write_dataset
-from tests.contributor.test_commands import run_python
+from mirelay.contributor.service.settings import load_settings, parse_hours
+from tests.contributor.network import EXAMPLES_PER_TURN, write_dataset
+from tests.support.contributor.service import Service
+from tests.support.contributor.service import systemctl_path as systemctl_path
 
 
 @pytest.mark.parametrize(
@@ -40,47 +37,6 @@ def test_definitions_keep_a_path_as_text(tmp_path):
     )
     task = ElementTree.fromstring(TaskSchedulerManager(path).create_definition())
     assert task.find(".//{*}Arguments").text.endswith(f'--directory "{path}"')
-
-
-class Service:
-    def __init__(self, state):
-        self.state = state
-
-    async def run_command(self, *arguments, exit_code=0):
-        arguments = ("-m", "mirelay", "service", *arguments, "--directory", self.state.path)
-        code, stdout, stderr = await run_python(self.state.path, *arguments)
-        assert (code, "Traceback" in stderr) == (exit_code, False), stderr
-        return stderr if code else stdout
-
-    @asynccontextmanager
-    async def start_process(self):
-        arguments = ("-m", "mirelay", "service", "run", "--directory", self.state.path)
-        process = await asyncio.create_subprocess_exec(sys.executable, *arguments)
-        try:
-            async with asyncio.timeout(TIMEOUT_S):
-                yield process
-        finally:
-            if process.returncode is None:
-                process.terminate()
-                await process.wait()
-
-    async def wait_for_log(self, text):
-        path = self.state.path / LOG_FILE_NAME
-        while not (path.exists() and text in path.read_text()):  # noqa: ASYNC110
-            await asyncio.sleep(0.1)
-
-
-@pytest.fixture
-def systemctl_path(tmp_path, monkeypatch):
-    if sys.platform != "linux":
-        pytest.skip("Other systems have no systemd.")
-    (path := tmp_path / "bin/systemctl").parent.mkdir()
-    path.write_text("#!/bin/sh\n")
-    path.chmod(0o700)
-    monkeypatch.setenv("PATH", str(path.parent), prepend=os.pathsep)
-    monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path / "config"))
-    monkeypatch.setenv("DBUS_SESSION_BUS_ADDRESS", f"unix:path={tmp_path}/no-bus")
-    return path
 
 
 @pytest.fixture

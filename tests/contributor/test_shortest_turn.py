@@ -18,7 +18,7 @@ from mirelay.tasks.training.recipe import create_recipe, encode_recipe
 from mirelay.validation.public_limits import encode_limits
 from tests.contributor.network import calibrate_once
 from tests.contributor.scripted import CrashingContributor
-from tests.contributor.test_findings import RESULT, TERMS
+from tests.support.contributor.findings import RESULT, TERMS
 
 
 async def test_startup_includes_the_steps_for_the_minimum_of_the_task(network, trainer):

@@ -9,8 +9,8 @@ from contextlib import contextmanager
 
 import pytest
 
-from tests.contributor.test_terminal import create_full_pipe
 from tests.support.commands import run_mirelay_process
+from tests.support.contributor.terminal import create_full_pipe
 from tests.support.waiting import TIMEOUT_S, wait_until
 
 # The command's body is `sys.argv[1]`. It receives the signal `sys.argv[2]` after 0.5 s.

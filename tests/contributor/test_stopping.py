@@ -19,8 +19,8 @@ from tests.contributor.scripted import (
     ScriptedContributor,
     wait_for_condition,
 )
-from tests.contributor.test_pipeline import run_contributor
 from tests.support.commands import run_mirelay
+from tests.support.contributor.pipeline import run_contributor
 
 
 class OrderlyContributor(ScriptedContributor):

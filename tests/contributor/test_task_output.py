@@ -8,8 +8,8 @@ from mirelay.cli.sessions import Session
 from mirelay.contributor.requirements import Limits
 from mirelay.contributor.trainer import Trainer
 from tests.contributor.regression_network import run_regression_network
-from tests.contributor.test_commands import run_python
 from tests.operator.regression_network import write_regression_specification
+from tests.support.contributor.commands import run_python
 
 CONTRIBUTE_ARGUMENTS = ["contribute", "--once", "--allow-battery"]
 # The C library buffers its line until the exit.

@@ -12,6 +12,7 @@ import pytest
 from rich.console import Console
 
 from mirelay.cli.terminal import convert_output_errors
+from tests.support.contributor.terminal import create_full_pipe
 from tests.support.waiting import wait_until
 
 BLOCKED_PROGRAM = """
@@ -100,16 +101,6 @@ def test_stop_signal_ends_a_process_whose_output_is_blocked(state, signal_name):
     command = [sys.executable, "-c", BLOCKED_PROGRAM, state, signal_name]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
         assert process.wait(30) == -signal.SIGTERM
-
-
-def create_full_pipe():
-    read_descriptor, write_descriptor = os.pipe()
-    os.set_blocking(write_descriptor, False)
-    with suppress(BlockingIOError):
-        while True:
-            os.write(write_descriptor, b"x")
-    os.set_blocking(write_descriptor, True)
-    return read_descriptor, write_descriptor
 
 
 async def test_stop_signal_ends_a_withdrawal_whose_output_is_blocked(network):

@@ -8,10 +8,10 @@ from msgspec import UNSET
 
 from mirelay.contributor import data_stamps
 from mirelay.tasks.task import TaskError
-from tests.contributor import test_changes_during_loading
 from tests.contributor.scripted import ScriptedContributor
+from tests.support.contributor import changes_during_loading as shared_changes_during_loading
 
-create_worker = test_changes_during_loading.create_worker
+create_worker = shared_changes_during_loading.create_worker
 
 CUSTOM_TASK = SimpleNamespace(name="regression", processor=UNSET)
 CHARACTER = "é".encode()

@@ -8,7 +8,7 @@ import json
 import multiprocessing
 
 from tests.deterministic.mutants import MUTANTS
-from tests.deterministic.test_simulator import FIRST_SEEDS_PATH, find_detecting_seed
+from tests.support.deterministic.simulator import FIRST_SEEDS_PATH, find_detecting_seed
 
 if __name__ == "__main__":
     with multiprocessing.Pool(4) as pool:

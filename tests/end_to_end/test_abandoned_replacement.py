@@ -9,9 +9,9 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.operator.recovery.replacement import replace_replica
 from mirelay.protocol.network import Role
 from mirelay.simulation.cluster.local import reserve_replicas
-from tests.end_to_end.test_lost_revocations import require_revoked_validator
-from tests.end_to_end.test_replacement import replace_stub_validator
-from tests.end_to_end.test_revocation import replace_running_replica
+from tests.support.end_to_end.lost_revocations import require_revoked_validator
+from tests.support.end_to_end.replacement import replace_stub_validator
+from tests.support.end_to_end.revocation import replace_running_replica
 from tests.support.restores import back_up_network, restore_network
 
 submit_request = NetworkClient.submit_request

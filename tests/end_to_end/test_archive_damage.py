@@ -6,33 +6,18 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from mirelay.client.mirrors import get_blob_key, get_weights_key
+from mirelay.client.mirrors import get_weights_key
 from mirelay.ledger.rules import archives
 from mirelay.operator.stores import archiving
 from mirelay.operator.stores.archiving import archive_versions
 from mirelay.protocol.events import VersionsArchived
-from tests.end_to_end import test_archive
-from tests.end_to_end.test_archive import wait_for_files
+from tests.support.end_to_end import archive as shared_archive
+from tests.support.end_to_end.archive import wait_for_files
+from tests.support.end_to_end.archive_damage import archive_segments, get_segment_key, read_files
 from tests.support.faults import flip_bit
 from tests.support.object_stores import list_copies, serve_archive, serve_bucket, serve_directory
 
-network = test_archive.network
-
-
-def get_segment_key(network, version):
-    return get_blob_key(network.versions[version].segments[0].hash)
-
-
-def read_files(directory):
-    paths = (path for path in directory.rglob("*") if path.is_file())
-    return {path.relative_to(directory): path.read_bytes() for path in paths}
-
-
-async def archive_segments(network, stores):
-    """Return the keys of three segments whose only copies are then in `stores`."""
-    await archive_versions(network.operator, stores, 1)
-    await wait_for_files(network, 0, (4, 5), checkpoints=(4,))
-    return tuple(get_segment_key(network, version) for version in (1, 2, 3))
+network = shared_archive.network
 
 
 @pytest.mark.parametrize("serve_store", [serve_directory, serve_bucket])

@@ -18,13 +18,13 @@ from mirelay.protocol.commands import RevertVersion
 from mirelay.protocol.records import Version
 from mirelay.protocol.types import BlobReference
 from mirelay.replica.blobs.archive_fallback import ArchiveFallback
-from tests.end_to_end import test_archive
-from tests.end_to_end.test_archive import wait_for_files
-from tests.end_to_end.test_base_checkpoints import archive_and_lose_versions, wait_for_state
+from tests.support.end_to_end import archive as shared_archive
+from tests.support.end_to_end.archive import wait_for_files
+from tests.support.end_to_end.base_checkpoints import archive_and_lose_versions, wait_for_state
 from tests.support.object_stores import list_copies, serve_archive
 from tests.support.waiting import TIMEOUT_S
 
-network = test_archive.network
+network = shared_archive.network
 
 
 async def test_revert_to_weights_that_no_replica_can_rebuild_is_refused(

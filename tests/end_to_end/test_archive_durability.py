@@ -4,10 +4,10 @@ import pytest
 
 from mirelay.operator.stores import object_store
 from mirelay.operator.stores.archiving import archive_versions
-from tests.end_to_end import test_archive
+from tests.support.end_to_end import archive as shared_archive
 from tests.support.object_stores import serve_archive
 
-network = test_archive.network
+network = shared_archive.network
 
 
 async def test_file_of_an_interrupted_run_is_synced_by_the_next(network, tmp_path, monkeypatch):

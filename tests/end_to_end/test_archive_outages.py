@@ -2,43 +2,25 @@
 
 import asyncio
 import shutil
-from contextlib import asynccontextmanager
 
 import pytest
-from aiohttp import web
-from aiohttp.test_utils import TestServer
-from yarl import URL
 
 from mirelay.client import mirrors
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
 from mirelay.operator.stores.archiving import archive_versions
-from tests.end_to_end import test_archive
-from tests.end_to_end.test_archive_damage import archive_segments, read_files
+from tests.support.end_to_end import archive as shared_archive
+from tests.support.end_to_end.archive_damage import archive_segments, read_files
+from tests.support.end_to_end.archive_outages import withhold_responses
 from tests.support.object_stores import serve_archive, serve_directory
 from tests.support.waiting import TIMEOUT_S
 
-network = test_archive.network
+network = shared_archive.network
 
 
 async def accept_loss(network, stores):
     async with asyncio.timeout(TIMEOUT_S):
         return await archive_versions(network.operator, stores, 1, is_loss_accepted=True)
-
-
-@asynccontextmanager
-async def withhold_responses(url):
-    """Yield the list of the paths that are requested from `url`."""
-    paths = []
-
-    async def block_request(request):
-        paths.append(request.path)
-        await asyncio.Event().wait()
-
-    app = web.Application()
-    app.router.add_get("/{key:.*}", block_request)
-    async with TestServer(app, host="127.0.0.1", port=URL(url).port):
-        yield paths
 
 
 @pytest.mark.parametrize("kept_index", [0, 1])

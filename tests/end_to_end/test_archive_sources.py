@@ -9,12 +9,12 @@ from yarl import URL
 
 from mirelay.client import mirrors
 from mirelay.operator.stores.archiving import archive_versions
-from tests.end_to_end import test_archive
-from tests.end_to_end.test_archive_damage import archive_segments, get_segment_key
+from tests.support.end_to_end import archive as shared_archive
+from tests.support.end_to_end.archive_damage import archive_segments, get_segment_key
 from tests.support.faults import flip_bit
 from tests.support.object_stores import serve_archive
 
-network = test_archive.network
+network = shared_archive.network
 
 
 @pytest.fixture

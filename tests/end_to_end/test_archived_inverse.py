@@ -1,7 +1,7 @@
 """An inverse can be larger than any turn, also when a replica reads it from the archive."""
 
 from mirelay.operator.stores.archiving import archive_versions
-from tests.end_to_end.test_archive import network, wait_for_files  # noqa: F401
+from tests.support.end_to_end.archive import network, wait_for_files  # noqa: F401
 from tests.support.object_stores import serve_archive
 
 

@@ -9,43 +9,21 @@ import pytest
 from mirelay.client.mirrors import MirrorError
 from mirelay.operator.recovery.backup import create_backup, restore_backup, verify_backup
 from mirelay.operator.recovery.backup_files import BackupError
-from mirelay.operator.stores.archiving import archive_versions
 from mirelay.protocol.api import RecoveryState
 from mirelay.protocol.commands import RevertVersion
 from mirelay.protocol.records import Archive
 from mirelay.replica.blobs import rebuilder
 from mirelay.replica.core import ReplicaCore
 from mirelay.replica.disk.data_directory import DataDirectory
-from mirelay.storage.snapshots import get_snapshot_path
-from tests.end_to_end import test_archive
-from tests.end_to_end.test_archive import wait_for_files
+from tests.support.end_to_end.archive import wait_for_files
+from tests.support.end_to_end.base_checkpoints import (
+    archive_and_lose_versions,
+    get_base_path,
+    wait_for_state,
+)
 from tests.support.faults import flip_bit
 from tests.support.object_stores import serve_archive
 from tests.support.waiting import wait_until
-
-network = test_archive.network
-
-
-async def archive_and_lose_versions(network, directory, monkeypatch):
-    async with serve_archive(directory, monkeypatch) as stores:
-        await archive_versions(network.operator, stores, keep_count=1)
-    for replica_id in range(len(network.replicas.configs)):
-        await wait_for_files(network, replica_id, (4, 5), checkpoints=(4,))
-
-
-def get_base_path(network, directory):
-    return get_snapshot_path(directory.checkpoint_directory, network.versions[4].weights_hash)
-
-
-async def wait_for_state(network, replica_id, recovery_state):
-    async def has_state():
-        try:
-            status = await network.client.get_replica_status(replica_id)
-        except OSError:
-            return False
-        return status.is_serving and status.recovery_state is recovery_state
-
-    await wait_until(has_state)
 
 
 @pytest.mark.parametrize("network", [1, 3], indirect=True)

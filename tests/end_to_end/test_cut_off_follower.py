@@ -18,7 +18,7 @@ from mirelay.protocol.errors import ErrorCode
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.simulation.faults.links import Link
-from tests.end_to_end.test_replication import kill_replicas, start_replicas, wait_for_response
+from tests.support.end_to_end.replication import kill_replicas, start_replicas, wait_for_response
 from tests.support.networks import INITIAL_BALANCE
 from tests.support.waiting import wait_until
 

@@ -4,8 +4,8 @@ from mirelay.consensus.log_files import read_log
 from mirelay.consensus.log_loss import read_log_loss
 from mirelay.operator.monitoring.health import fetch_network_health
 from mirelay.protocol import commands
-from tests.consensus.test_log_store import corrupt_entry
-from tests.end_to_end.test_replication import kill_replicas, start_replicas
+from tests.support.consensus.log_store import corrupt_entry
+from tests.support.end_to_end.replication import kill_replicas, start_replicas
 from tests.support.waiting import wait_until
 
 

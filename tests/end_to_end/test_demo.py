@@ -5,42 +5,24 @@ import json
 import os
 import signal
 import subprocess
-import sys
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack
 
-import msgspec
 import psutil
-import tomli_w
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.operator.configuration.layout import NetworkLayout
 from mirelay.simulation.history import Exchange, History
-from mirelay.simulation.preparation import prepare_inputs
 from mirelay.simulation.progress import wait_for_version
-from mirelay.simulation.scenario import Scenario
-from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
+from tests.support.end_to_end.demo import (
+    COMMAND,
+    SCENARIO,
+    TIMEOUT_S,
+    start_process,
+    start_simulation,
+    wait_for_cluster,
+)
 from tests.support.processes import is_running
-from tests.support.shared_files import cache_across_workers, get_shared_path
 
-COMMAND = [sys.executable, "-m", "mirelay"]
-TIMEOUT_S = 400
-SCENARIO = {
-    "turn_count": 10,
-    "turn_seconds": 1.0,
-    "step_count": 24,  # About 0.1 s, so that a loaded machine also completes each turn.
-    "validator_count": 1,
-    "task": {"options": dict(TINY_TASK_OPTIONS)},
-    "population": {
-        "honest_count": 1,
-        "cheater_fraction": 0.2,
-        "vanish_fraction": 0.1,
-        "cheater_mix": {
-            "skip-self-check": 1,
-            "mirelay.simulation.strategies.free_riding:NO_OP": 1,
-            "late-submission": 1,
-        },
-    },
-}
 PERFORMANCE_SETTINGS = {
     "run_reference": True,
     "links": {},
@@ -51,39 +33,6 @@ PERFORMANCE_SETTINGS = {
         "surge": {"at_seconds": 0, "duration_seconds": 0.5, "download_count": 2},
     },
 }
-
-
-@contextmanager
-def start_process(command, log_path):
-    with log_path.open("wb") as log, subprocess.Popen(command, stdout=log, stderr=log) as process:
-        try:
-            yield process
-        finally:
-            process.kill()
-
-
-@cache_across_workers
-def prepare_model_arguments():
-    """Train the version 0 that all simulations load."""
-    directory = get_shared_path("simulation")
-    prepare_inputs(msgspec.convert(SCENARIO, Scenario), directory, directory / "model")
-    return ["--initial-model", directory / "model"]
-
-
-def start_simulation(tmp_path, **overrides):
-    (tmp_path / "scenario.toml").write_text(tomli_w.dumps(SCENARIO | overrides))
-    arguments = ["--directory", tmp_path / "run", "--report", tmp_path / "report.json"]
-    arguments += prepare_model_arguments()
-    command = [*COMMAND, "simulate", tmp_path / "scenario.toml", *arguments]
-    return start_process(command, tmp_path / "output.txt")
-
-
-async def wait_for_cluster(tmp_path, process):
-    path = tmp_path / "run" / "cluster.json"
-    while not path.exists():
-        assert process.poll() is None, (tmp_path / "output.txt").read_text()
-        await asyncio.sleep(0.05)
-    return json.loads(path.read_text())["replicas"]
 
 
 async def find_leader(client):

@@ -10,12 +10,12 @@ from mirelay.operator.administration import Operator
 from mirelay.protocol.tokens import encode_invite, encode_voucher
 from mirelay.simulation.progress import wait_for_version
 from tests.contributor.network import run_in_background
-from tests.end_to_end.test_demo import (
+from tests.support.commands import run_mirelay_process
+from tests.support.end_to_end.demo import (
     TIMEOUT_S,
     start_simulation,
     wait_for_cluster,
 )
-from tests.support.commands import run_mirelay_process
 from tests.support.waiting import wait_until
 
 

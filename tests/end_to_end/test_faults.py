@@ -8,7 +8,8 @@ import psutil
 import pytest
 
 from mirelay.simulation.faults.settings import FaultKind
-from tests.end_to_end.test_demo import TIMEOUT_S, is_running, start_simulation, wait_for_cluster
+from tests.support.end_to_end.demo import TIMEOUT_S, start_simulation, wait_for_cluster
+from tests.support.processes import is_running
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="fault injection needs Linux")
 

@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from tests.end_to_end.test_demo import TIMEOUT_S, start_simulation
+from tests.support.end_to_end.demo import TIMEOUT_S, start_simulation
 
 POPULATION = {"honest_count": 1, "cheater_fraction": 0, "vanish_fraction": 0}
 FAULT_COUNT = 12

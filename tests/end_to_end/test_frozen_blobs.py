@@ -2,7 +2,6 @@
 
 import contextlib
 import mmap
-import os
 import shutil
 from contextlib import AsyncExitStack
 from dataclasses import replace
@@ -30,6 +29,7 @@ from mirelay.validator.lost_versions import LostVersions
 from mirelay.validator.versions import RecentWeights, VersionReader
 from mirelay.weights.snapshot import load_weights
 from tests.support.commands import run_mirelay_process
+from tests.support.end_to_end.frozen_blobs import damage_frozen_files
 from tests.support.faults import flip_bit
 from tests.support.models import create_specification, create_stub_model
 from tests.support.networks import connect_network, run_cluster
@@ -126,14 +126,6 @@ async def test_replicas_repair_corrupt_and_lost_blobs_and_an_empty_disk(start_ne
     await network.pay_turn(await network.add_contributor())
     for replica_id in range(3):
         await network.check_weights(replica_id)
-
-
-def damage_frozen_files(directory, keeps_stamp):
-    for path in directory.glob("*.frozen"):
-        status = path.stat()
-        with path.open("r+b") as file:
-            file.write(b"\x01" * status.st_size)
-        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns + (0 if keeps_stamp else 10**9)))
 
 
 @pytest.mark.parametrize("keeps_stamp", [False, True])

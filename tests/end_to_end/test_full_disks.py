@@ -22,11 +22,11 @@ from mirelay.replica.blobs import rebuilder
 from mirelay.replica.disk.state_snapshots import SNAPSHOT_INTERVAL_COUNT, StateSnapshots
 from tests.contributor.network import run_network
 from tests.dashboard.conftest import require_program
-from tests.end_to_end import test_archive
-from tests.replica.test_state_snapshots import register_accounts, wait_for_snapshot
+from tests.support.end_to_end import archive as shared_archive
+from tests.support.replica.state_snapshots import register_accounts, wait_for_snapshot
 from tests.support.waiting import TIMEOUT_S
 
-network = test_archive.network
+network = shared_archive.network
 
 
 async def test_snapshot_is_not_written_into_the_reserve_of_the_log(network, monkeypatch):
@@ -36,7 +36,7 @@ async def test_snapshot_is_not_written_into_the_reserve_of_the_log(network, monk
         calls.append(arguments)
         replay_turns(*arguments)
 
-    await test_archive.wait_for_files(network, 0, range(6), checkpoints=(2, 4))
+    await shared_archive.wait_for_files(network, 0, range(6), checkpoints=(2, 4))
     monkeypatch.setattr(rebuilder, "replay_turns", record_replay)
     with monkeypatch.context() as patch:
         patch.setattr(shutil, "disk_usage", lambda path: usage._replace(free=8 << 20))

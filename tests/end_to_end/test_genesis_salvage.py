@@ -6,8 +6,8 @@ from mirelay.consensus.log_files import read_log
 from mirelay.operator.monitoring.health import fetch_network_health
 from mirelay.protocol import commands
 from mirelay.protocol.entries import GENESIS_INDEX
-from tests.consensus.test_log_store import corrupt_entry
-from tests.end_to_end.test_replication import kill_replicas, start_replicas
+from tests.support.consensus.log_store import corrupt_entry
+from tests.support.end_to_end.replication import kill_replicas, start_replicas
 from tests.support.waiting import wait_until
 
 

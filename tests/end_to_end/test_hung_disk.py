@@ -11,7 +11,7 @@ from mirelay.protocol import commands
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Role
 from tests.dashboard.conftest import require_program
-from tests.end_to_end.test_replication import kill_replicas
+from tests.support.end_to_end.replication import kill_replicas
 
 RECOVERY_TIMEOUT_S = 45  # The leader's commit timeout is 10 s.
 

@@ -1,7 +1,5 @@
 """`mirelay network link` and `mirelay join LINK`."""
 
-import json
-
 import pytest
 
 from mirelay.contributor.joining import join_by_link
@@ -13,13 +11,8 @@ from mirelay.protocol.links import decode_link
 from mirelay.protocol.network import Role
 from tests.contributor.network import run_network
 from tests.support.commands import run_mirelay_process
+from tests.support.end_to_end.join_link import run_json
 from tests.support.waiting import wait_until
-
-
-async def run_json(*arguments):
-    exit_code, output, errors = await run_mirelay_process(*arguments, "--json")
-    assert exit_code == 0, errors
-    return json.loads(output)
 
 
 async def read_error(*arguments):

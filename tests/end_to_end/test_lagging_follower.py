@@ -2,7 +2,7 @@
 
 from mirelay.operator.monitoring.diagnosis import list_findings
 from mirelay.protocol.api import RecoveryState
-from tests.end_to_end.test_repair import wait_for_health
+from tests.support.end_to_end.repair import wait_for_health
 from tests.support.waiting import wait_until
 
 

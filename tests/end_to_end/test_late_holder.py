@@ -4,28 +4,11 @@ import asyncio
 
 import pytest
 
-from mirelay.protocol import events
 from mirelay.protocol.errors import ErrorCode
-from tests.support.networks import INITIAL_BALANCE, list_events
+from tests.support.end_to_end.late_holder import check_only_child
+from tests.support.networks import INITIAL_BALANCE
 
 LEASE_MS = 3000
-
-
-async def check_only_child(network, winner, turn_id, submission):
-    await network.validator.report_gate(turn_id)
-    await network.validator.report_audit(turn_id)
-    settlement = await network.wait_for_settlement(turn_id)
-    entries = await network.audit_ledger()
-    (child,) = list_events(entries, events.VersionAccepted)
-    assert (child.parent_version, child.turn_id) == (0, turn_id)
-    assert child.weights_hash == submission.weights_hash
-    rewards = [
-        (transfer.destination, transfer.amount)
-        for transfer in list_events(entries, events.Transfer)
-        if transfer.source.startswith("reserved:") and transfer.destination != "reward_pool"
-    ]
-    assert rewards == [(winner.account_id, settlement.reward)]
-    assert await winner.get_balance() == INITIAL_BALANCE + settlement.reward
 
 
 @pytest.mark.parametrize(

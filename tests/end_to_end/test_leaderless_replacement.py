@@ -6,7 +6,7 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.operator.recovery.replacement import replace_replica
 from mirelay.operator.recovery.replacement_plan import ReplacementError
 from mirelay.protocol.network import Role
-from tests.end_to_end.test_revocation import load_replica_config
+from tests.support.end_to_end.revocation import load_replica_config
 from tests.support.waiting import wait_until
 
 

@@ -9,7 +9,7 @@ from aiohttp.test_utils import TestServer
 
 from mirelay.client import mirrors
 from mirelay.protocol.api import RecoveryState
-from tests.end_to_end import test_base_checkpoints as base
+from tests.support.end_to_end import base_checkpoints as base
 from tests.support.faults import flip_bit
 
 network = base.network

@@ -7,14 +7,14 @@ import pytest
 from mirelay.client import mirrors
 from mirelay.client.exports import export_model
 from mirelay.replica.blobs import rebuilder
-from tests.end_to_end import test_archive
-from tests.end_to_end.test_archive_damage import archive_segments, read_files
-from tests.end_to_end.test_archive_outages import withhold_responses
-from tests.end_to_end.test_rebuild_faults import delete_snapshots
+from tests.support.end_to_end import archive as shared_archive
+from tests.support.end_to_end.archive_damage import archive_segments, read_files
+from tests.support.end_to_end.archive_outages import withhold_responses
+from tests.support.end_to_end.rebuild_faults import delete_snapshots
 from tests.support.faults import flip_bit
 from tests.support.object_stores import serve_archive
 
-network = test_archive.network
+network = shared_archive.network
 
 
 @pytest.mark.parametrize("is_corrupt", [False, True])

@@ -2,7 +2,6 @@
 
 import json
 import re
-import shutil
 
 import msgspec
 import pytest
@@ -13,22 +12,12 @@ from mirelay.operator.payments.payouts import export_payouts
 from mirelay.protocol import commands
 from mirelay.protocol.checkpoints import LedgerPosition
 from mirelay.protocol.errors import ErrorCode, RequestError
-from mirelay.protocol.network import Role
 from mirelay.protocol.signing import Purpose, SigningKey
 from mirelay.protocol.tokens import decode_voucher
 from mirelay.protocol.vouchers import VoucherToken
 from tests.support.commands import run_mirelay_process
+from tests.support.end_to_end.lost_entries import commit_request
 from tests.support.restores import back_up_network, restore_network
-
-
-async def commit_request(network, key, request, *, reads_first=True):
-    """Return the signed message that the ledger publishes."""
-    async with NetworkClient(network.invite) as client:
-        if reads_first:
-            await client.get_status()
-        receipt = await client.submit_request(key, request)
-        (entry,) = await client.get_ledger(receipt.ledger_index, 1)
-    return entry.commands[0]
 
 
 async def replay_message(network, message):
@@ -36,15 +25,6 @@ async def replay_message(network, message):
     data, headers = msgspec.json.encode(message), {"Mirelay-Min-Index": "0"}
     response = await network.send_raw(0, "POST", "/v1/requests", headers, data=data)
     return None if response.status == 200 else response.decode_error().code
-
-
-async def copy_stopped_disk(network, source, destination):
-    """Copy the only replica's directory with its write counter, like a snapshot of the machine."""
-    network.cluster.kill_node(Role.REPLICA, 0)
-    shutil.rmtree(destination, ignore_errors=True)
-    shutil.copytree(source, destination)
-    network.cluster.start_node(Role.REPLICA, 0)
-    await network.cluster.wait_until_serving()
 
 
 async def test_lost_requests_with_a_surviving_checkpoint_are_not_replayed(start_network):

@@ -11,7 +11,7 @@ from mirelay.consensus.log_files import read_log
 from mirelay.consensus.messages import Rejoin
 from mirelay.operator.monitoring.health import fetch_network_health
 from mirelay.protocol.network import Role
-from tests.end_to_end.test_replication import kill_replicas, start_replicas, wait_for_response
+from tests.support.end_to_end.replication import kill_replicas, start_replicas, wait_for_response
 from tests.support.waiting import wait_until
 
 

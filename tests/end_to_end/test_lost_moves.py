@@ -13,7 +13,7 @@ from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.tls_contexts import create_client_context
 from mirelay.simulation.cluster.local import reserve_replicas
-from tests.end_to_end.test_revocation import (
+from tests.support.end_to_end.revocation import (
     forget_successors,
     load_replica_config,
     replace_running_replica,

@@ -5,31 +5,15 @@ import shutil
 
 import pytest
 
-from mirelay.client.network_client import NetworkClient
 from mirelay.operator.administration import Operator
 from mirelay.operator.recovery.replacement import replace_replica
-from mirelay.protocol.commands import ReportGate
-from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Role
-from mirelay.protocol.reasons import Reason
-from mirelay.storage.keys import load_key
-from tests.end_to_end.test_replacement import replace_stub_validator
-from tests.end_to_end.test_revocation import poll_as_validator
 from tests.support.commands import run_mirelay_process
+from tests.support.end_to_end.lost_revocations import require_revoked_validator
+from tests.support.end_to_end.replacement import replace_stub_validator
+from tests.support.end_to_end.revocation import poll_as_validator
 from tests.support.networks import connect_network
 from tests.support.restores import back_up_network, restore_network
-
-
-async def require_revoked_validator(invite, directory):
-    with pytest.raises(RequestError) as error:
-        await poll_as_validator(directory)
-    assert error.value.code is ErrorCode.MEMBER_REPLACED
-    report = ReportGate(1, "0" * 64, Reason("no_benefit"))
-    async with NetworkClient(invite) as client:
-        await client.get_network()
-        with pytest.raises(RequestError) as error:
-            await client.submit_request(load_key(directory / "signing-key.json"), report)
-    assert error.value.code is ErrorCode.UNAUTHORIZED
 
 
 @pytest.mark.parametrize("has_validator_directory", [True, False])

@@ -9,7 +9,7 @@ from contextlib import ExitStack
 import tomli_w
 
 from mirelay.simulation.cluster.processes import reserve_ports
-from tests.end_to_end.test_demo import (
+from tests.support.end_to_end.demo import (
     COMMAND,
     SCENARIO,
     TIMEOUT_S,

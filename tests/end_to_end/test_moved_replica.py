@@ -6,7 +6,7 @@ import pytest
 
 from mirelay.protocol.api import RecoveryState
 from mirelay.protocol.network import Role
-from tests.end_to_end.test_repair import wait_for_health
+from tests.support.end_to_end.repair import wait_for_health
 from tests.support.networks import WRITE_COUNTER_FILE
 
 

@@ -19,11 +19,11 @@ from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.state import StateDirectory
 from mirelay.validation.secret_checks import SecretChecker
 from tests.contributor.network import run_network
-from tests.contributor.test_service import Service
-from tests.contributor.test_service import systemctl_path as systemctl_path
 from tests.dashboard.conftest import page as page
 from tests.dashboard.pages import VIEWPORT
-from tests.end_to_end.test_join_link import run_json
+from tests.support.contributor.service import Service
+from tests.support.contributor.service import systemctl_path as systemctl_path
+from tests.support.end_to_end.join_link import run_json
 from tests.tasks.photo_files import create_image
 
 CLASS_NAMES = ["blue", "red"]

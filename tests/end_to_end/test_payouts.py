@@ -10,8 +10,8 @@ from mirelay.contributor.state import StateDirectory
 from mirelay.protocol.commands import WithdrawCredits
 from mirelay.protocol.network import Role
 from mirelay.protocol.signing import SigningKey
-from tests.end_to_end.test_lost_entries import commit_request, copy_stopped_disk
 from tests.support.commands import run_mirelay_process
+from tests.support.end_to_end.lost_entries import commit_request, copy_stopped_disk
 from tests.support.restores import back_up_network, restore_network
 
 

@@ -6,9 +6,9 @@ import pytest
 
 from mirelay.protocol.api import MIN_INDEX_HEADER
 from mirelay.replica.core import ReplicaCore
-from tests.end_to_end import test_archive
+from tests.support.end_to_end import archive as shared_archive
 
-network = test_archive.network
+network = shared_archive.network
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="F1722: a follower answers alone")

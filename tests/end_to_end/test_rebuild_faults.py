@@ -10,18 +10,14 @@ from mirelay.operator.stores.archiving import archive_versions
 from mirelay.protocol.errors import ErrorCode
 from mirelay.replica.blobs import rebuilder, served_files
 from mirelay.storage.snapshots import SnapshotCache
-from tests.end_to_end import test_archive
-from tests.end_to_end.test_archive import wait_for_files
+from tests.support.end_to_end import archive as shared_archive
+from tests.support.end_to_end.archive import wait_for_files
+from tests.support.end_to_end.rebuild_faults import delete_snapshots
 from tests.support.faults import flip_bit
 from tests.support.object_stores import list_copies, serve_archive
 from tests.support.waiting import TIMEOUT_S, wait_until
 
-network = test_archive.network
-
-
-def delete_snapshots(network):
-    for path in network.get_data_directory(0).snapshot_directory.glob("*.safetensors"):
-        path.unlink(missing_ok=True)
+network = shared_archive.network
 
 
 async def get_weights(network, version):

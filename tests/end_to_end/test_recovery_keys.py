@@ -20,12 +20,12 @@ from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.rules_versions import MAX_RULES_VERSION
 from mirelay.simulation.cluster.local import reserve_replicas
 from mirelay.storage.keys import load_key
-from tests.end_to_end import test_staged_keys
-from tests.end_to_end.test_lost_revocations import require_revoked_validator
-from tests.end_to_end.test_replacement import replace_stub_validator
-from tests.end_to_end.test_replication import kill_replicas, start_replicas
-from tests.end_to_end.test_revocation import poll_as_validator, replace_running_replica
 from tests.support.commands import run_mirelay_json, run_mirelay_process
+from tests.support.end_to_end import staged_keys as shared_staged_keys
+from tests.support.end_to_end.lost_revocations import require_revoked_validator
+from tests.support.end_to_end.replacement import replace_stub_validator
+from tests.support.end_to_end.replication import kill_replicas, start_replicas
+from tests.support.end_to_end.revocation import poll_as_validator, replace_running_replica
 from tests.support.known_bugs import expect_failure
 from tests.support.restores import back_up_network, restore_network
 from tests.support.waiting import TIMEOUT_S
@@ -81,7 +81,7 @@ async def test_repeated_replacement_leaves_one_copy_of_the_key(
 ):
     network, directory = await start_network(3), tmp_path / "outputs"
     statement = "asyncio.run(replacement.replace_replica(operator, 2, output, {}))"
-    arguments = (test_staged_keys._PREFIX + statement, network.operator.directory)
+    arguments = (shared_staged_keys._PREFIX + statement, network.operator.directory)
     process = await asyncio.create_subprocess_exec(
         sys.executable, "-c", *arguments, directory / "first"
     )

@@ -1,6 +1,5 @@
 """Five replicas repair flipped bits, a full disk and erased disks. One cluster serves all."""
 
-import asyncio
 import resource
 import shutil
 import sys
@@ -8,25 +7,16 @@ import sys
 from blake3 import blake3
 
 from mirelay.cli.network.text import format_health
-from mirelay.operator.monitoring.health import fetch_network_health
 from mirelay.protocol.network import Role
 from mirelay.storage.blobs import get_blob_path
+from tests.support.end_to_end.repair import wait_for_health
 from tests.support.faults import flip_bit
-from tests.support.waiting import wait_until
 
 
 def check_blob_files(network, replica_id, blobs):
     for blob in blobs:
         path = get_blob_path(network.get_data_directory(replica_id).blob_directory, blob.hash)
         assert blake3(path.read_bytes()).hexdigest() == blob.hash
-
-
-async def wait_for_health(network, is_expected):
-    async def fetch_health():
-        await asyncio.sleep(0.25)  # Each poll costs five TLS handshakes.
-        return await fetch_network_health(network.invite)
-
-    return await wait_until(fetch_health, is_expected)
 
 
 async def check_flipped_bits_are_scrubbed(network, blobs):

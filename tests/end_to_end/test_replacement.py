@@ -3,7 +3,6 @@
 import asyncio
 import json
 import signal
-from unittest import mock
 
 import pytest
 from msgspec.structs import asdict
@@ -14,7 +13,7 @@ from mirelay.contributor.account import fetch_account_status, join_network
 from mirelay.contributor.state import StateDirectory
 from mirelay.operator.administration import Operator
 from mirelay.operator.recovery import remaining_majority
-from mirelay.operator.recovery.replacement import replace_replica, replace_validator
+from mirelay.operator.recovery.replacement import replace_replica
 from mirelay.operator.recovery.replacement_plan import ReplacementError
 from mirelay.protocol import commands, events
 from mirelay.protocol.config_files import load_config
@@ -27,30 +26,14 @@ from mirelay.storage.keys import load_key
 from mirelay.validator.connection import create_validator_client
 from tests.support.actors import ScriptedValidator
 from tests.support.commands import run_mirelay_process
+from tests.support.end_to_end.replacement import (
+    install_directory,
+    replace_stub_validator,
+    start_successor,
+)
 from tests.support.findings import EXCESS_NORM
-from tests.support.networks import WRITE_COUNTER_FILE, list_events
+from tests.support.networks import list_events
 from tests.support.waiting import TIMEOUT_S, wait_until
-
-
-def install_directory(network, role, index, new_directory):
-    """Make the cluster run `new_directory` as that node. An old process is left running."""
-    cluster = network.cluster
-    directory = cluster.layout.get_node_directory(role, index)
-    # The old process holds absolute paths, so it keeps its directory.
-    cluster.layout.get_config_path(role, index).rename(directory / "old-config.toml")
-    text = (new_directory / "config.toml").read_text()
-    for name in ("data", "ca.pem", "certificate.pem", "tls.key", "signing-key.json"):
-        text = text.replace(f'"{name}"', f'"{new_directory / name}"')
-    if role is Role.REPLICA:
-        text = f'write_counter_file = "{new_directory / WRITE_COUNTER_FILE}"\n{text}'
-    cluster.layout.get_config_path(role, index).write_text(text)
-
-
-async def start_successor(network, index, new_directory):
-    install_directory(network, Role.REPLICA, index, new_directory)
-    network.invite = network.cluster.invite = network.cluster.layout.load_invite()
-    network.cluster.start_node(Role.REPLICA, index)
-    await network.cluster.wait_until_serving()
 
 
 async def check_replaced_exit(network, index, process):
@@ -169,13 +152,6 @@ async def test_replacement_keeps_the_majority_and_resumes_with_the_same_key(
         await replace_replica(operator, 2, output_directory, {})
     await start_successor(network, 2, output_directory)
     assert len(list_events(await network.audit_ledger(), events.MemberReplaced)) == 1
-
-
-async def replace_stub_validator(*arguments):
-    """The task "stub" cannot load a dataset. tests/operator/test_rotation.py tests that check."""
-    target = "mirelay.operator.recovery.replacement._Replacement.pack_secret_data"
-    with mock.patch(target, return_value=arguments[-1]):
-        return await replace_validator(*arguments)
 
 
 async def test_replaced_validator_is_refused_and_its_successor_decides(start_network, tmp_path):

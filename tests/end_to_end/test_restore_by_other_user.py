@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from mirelay.operator.recovery.backup import restore_backup
 from mirelay.protocol.network import Role
-from tests.end_to_end.test_revocation import load_replica_config
+from tests.support.end_to_end.revocation import load_replica_config
 from tests.support.restores import back_up_network
 
 

@@ -12,8 +12,8 @@ from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ValidatorConfig
 from mirelay.simulation.cluster.local import reserve_replicas
 from mirelay.validator.connection import create_validator_client, has_learned_urls
-from tests.end_to_end.test_revocation import replace_running_replica
 from tests.support.commands import run_mirelay_process
+from tests.support.end_to_end.revocation import replace_running_replica
 from tests.support.restores import back_up_network, restore_network
 
 

@@ -18,7 +18,7 @@ from mirelay.protocol.network import Role
 from mirelay.protocol.records import Receipt
 from mirelay.protocol.tls_contexts import create_public_server_context
 from mirelay.protocol.types import encode_canonical_json
-from tests.end_to_end.test_revocation import load_replica_config, serve_revoked_certificate
+from tests.support.end_to_end.revocation import load_replica_config, serve_revoked_certificate
 from tests.support.waiting import wait_until
 
 

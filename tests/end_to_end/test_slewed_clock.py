@@ -3,7 +3,7 @@
 import sys
 
 from mirelay.protocol.network import Role
-from tests.end_to_end.test_replication import kill_replicas
+from tests.support.end_to_end.replication import kill_replicas
 
 # CLOCK_MONOTONIC gains 10 s once the file in the first argument exists, as in 2 minutes of chrony.
 _CLOCK_WRAPPER = """

@@ -9,23 +9,7 @@ import pytest
 from mirelay.operator.configuration.layout import SIGNING_KEY_FILE
 from mirelay.storage.directories import stage_directory
 from tests.support.commands import run_mirelay_json
-
-_PREFIX = """
-import asyncio, os, sys
-from pathlib import Path
-from mirelay.client.network_client import NetworkClient
-from mirelay.operator import administration
-from mirelay.operator.recovery import replacement
-from mirelay.operator.genesis.directories import stage_network
-from mirelay.storage import directories
-operator, output = administration.Operator.load(Path(sys.argv[1])), Path(sys.argv[2])
-def kill_process(*arguments): os.kill(os.getpid(), 9)
-def write_and_kill(context):
-    with context as directory:
-        (directory / "signing-key.json").touch()
-        kill_process()
-NetworkClient.submit_request = kill_process
-"""
+from tests.support.end_to_end.staged_keys import _PREFIX
 
 
 @pytest.mark.parametrize(

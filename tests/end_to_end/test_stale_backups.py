@@ -6,8 +6,8 @@ from mirelay.operator.monitoring.health import fetch_replica_health
 from mirelay.operator.recovery.backup import verify_backup
 from mirelay.operator.recovery.replacement import replace_replica
 from mirelay.protocol.network import Role
-from tests.end_to_end.test_history_conflicts import restore_older_then_newer_backup
 from tests.support.commands import run_mirelay_process
+from tests.support.end_to_end.history_conflicts import restore_older_then_newer_backup
 from tests.support.waiting import wait_until
 
 

@@ -14,7 +14,7 @@ from mirelay.operator.monitoring.health import fetch_network_health
 from mirelay.protocol import commands
 from mirelay.protocol.network import Role
 from mirelay.replica.disk.state_snapshots import SNAPSHOT_INTERVAL_COUNT
-from tests.end_to_end.test_replication import kill_replicas, start_replicas
+from tests.support.end_to_end.replication import kill_replicas, start_replicas
 from tests.support.waiting import wait_until
 
 STALE_INDEX = MAX_BATCH_ENTRIES  # The read of the first batch checks no successor of it.

@@ -12,8 +12,8 @@ from mirelay.contributor.state import StateDirectory
 from mirelay.operator import administration
 from mirelay.protocol.commands import OpenChallenge, SetPaused
 from tests.contributor.network import BALANCE, run_network
-from tests.end_to_end.test_replication import kill_replicas
 from tests.support.commands import get_error_message, run_mirelay_json
+from tests.support.end_to_end.replication import kill_replicas
 from tests.support.networks import run_replicas
 
 

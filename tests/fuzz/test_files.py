@@ -20,7 +20,6 @@ from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig, ValidatorConfig
 from mirelay.storage.keys import KeyFileError, load_key, save_key
 from mirelay.weights.snapshot import SnapshotError, load_weights, save_weights
-from tests.consensus.test_messages import MESSAGES
 from tests.fuzz.mutation import (
     VALUES,
     iterate_generators,
@@ -29,6 +28,7 @@ from tests.fuzz.mutation import (
     mutate_json,
 )
 from tests.ledger.driver import HOLDER, LedgerDriver
+from tests.support.consensus.messages import MESSAGES
 from tests.support.models import create_specification, create_stub_model
 
 INVITE = tokens.Invite("0" * 64, "PEM", ("https://127.0.0.1:1",))

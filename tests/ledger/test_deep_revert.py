@@ -10,7 +10,7 @@ from mirelay.ledger.tables import Table
 from mirelay.protocol import commands
 from mirelay.protocol.steering import Steering
 from tests.ledger.driver import OPERATOR, LedgerDriver
-from tests.ledger.test_steering import add_versions
+from tests.support.ledger.steering import add_versions
 
 
 def set_block_size(monkeypatch, size):

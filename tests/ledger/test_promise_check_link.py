@@ -6,7 +6,7 @@ import pytest
 
 from benchmarks.promise_check.checker import Checker
 from benchmarks.promise_check.ledger_checker import compute_request_id
-from tests.ledger.test_sponsorship import count_redemptions, publish_voucher
+from tests.support.ledger.sponsorship import count_redemptions, publish_voucher
 
 
 @pytest.mark.parametrize(("max_count", "is_violated"), [(2, False), (1, True)])

@@ -1,38 +1,18 @@
 """The status reports a gate that fails many accounts."""
 
-import itertools
-
 import pytest
 
 from mirelay.ledger.overview import create_network_status
 from mirelay.protocol import commands
-from mirelay.protocol.reasons import Reason
 from mirelay.protocol.stalls import list_stalls
-from tests.ledger.driver import HOLDER, VALIDATORS, LedgerDriver
-from tests.operator.test_diagnosis import REPLICA, SCHEDULER
+from tests.ledger.driver import HOLDER, LedgerDriver
+from tests.support.ledger.refusal_rates import add_accounts, run_turns
+from tests.support.operator.diagnosis import REPLICA, SCHEDULER
 
 
 @pytest.fixture
 def driver():
     return LedgerDriver.create_funded(window_ms=1)
-
-
-def run_turns(driver, keys, verdicts, **finding_values):
-    """`verdicts` has an "r" for each refusal and an "a" for each acceptance."""
-    for key, verdict in zip(itertools.cycle(keys), verdicts):
-        if verdict == "a":
-            driver.report_audit(driver.complete_turn(key), score_micros=0)
-        else:
-            driver.submit_turn(key, turn_id := driver.start_turn(key))
-            finding = Reason("no_benefit", finding_values)
-            driver.send(
-                VALIDATORS[0], commands.ReportGate(turn_id, driver.hash_turn(turn_id), finding)
-            )
-        driver.advance_time(60_000)
-
-
-def add_accounts(driver, count):
-    return [driver.add_account(balance=5000) for _ in range(count)]
 
 
 def list_stall_codes(driver):

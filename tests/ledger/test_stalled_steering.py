@@ -11,8 +11,9 @@ from mirelay.protocol.stalls import list_stalls
 from mirelay.protocol.steering import Steering
 from mirelay.scheduling.jobs import JobTable
 from tests.ledger.driver import HOLDER, OPERATOR, VALIDATORS, LedgerDriver, get_refusal_code
-from tests.ledger.test_refusal_rates import REPLICA, SCHEDULER, add_accounts, run_turns
-from tests.ledger.test_steering import add_versions
+from tests.support.ledger.refusal_rates import add_accounts, run_turns
+from tests.support.ledger.steering import add_versions
+from tests.support.operator.diagnosis import REPLICA, SCHEDULER
 
 
 def withdraw_turns(driver, keys, cause=commands.WithdrawalCause.SELF_CHECK):

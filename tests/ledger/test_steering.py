@@ -8,13 +8,9 @@ from mirelay.protocol.errors import ErrorCode
 from mirelay.protocol.steering import Steering
 from mirelay.scheduling.jobs import JobTable
 from tests.ledger.driver import HOLDER, OPERATOR, VALIDATORS, get_refusal_code
+from tests.support.ledger.steering import add_versions
 
 KINDS = (JobKind.STEERING,)
-
-
-def add_versions(driver, count):
-    for _ in range(count):
-        driver.report_audit(driver.complete_turn(driver.add_account()))
 
 
 def test_reports_are_due_at_version_4_and_every_8_versions(driver):

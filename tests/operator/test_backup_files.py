@@ -4,7 +4,6 @@ import re
 import shutil
 from contextlib import closing
 from pathlib import Path
-from types import SimpleNamespace
 from unittest.mock import patch
 
 import pytest
@@ -14,42 +13,23 @@ from msgspec.structs import replace
 from mirelay.consensus.log import HardState, LogWrite
 from mirelay.consensus.log_files import read_log
 from mirelay.consensus.log_store import SqliteLogStore
-from mirelay.consensus.messages import Entry, Rejoin
+from mirelay.consensus.messages import Entry
 from mirelay.operator.recovery.backup import create_backup, restore_backup, verify_backup
 from mirelay.operator.recovery.backup_files import BackupError
 from mirelay.protocol.commands import GateDecision
-from mirelay.protocol.config_files import load_config
-from mirelay.protocol.network import Role
-from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.types import BlobReference
 from mirelay.replica.disk.data_directory import DataDirectory
-from mirelay.simulation.cluster.local import LocalCluster
 from mirelay.storage.blobs import BlobStore
 from mirelay.storage.files import DirectoryLockedError, lock_directory
 from tests.ledger.driver import HOLDER, LedgerDriver, create_genesis
 from tests.support.faults import flip_bit
-from tests.support.networks import run_replicas
-
-
-def write_second_entry(config, term, is_cold_start=False):
-    entry = Entry(2, term, Rejoin(0, term, is_cold_start))
-    with closing(SqliteLogStore(DataDirectory(config.data_directory).log_path)) as log:
-        log.write(LogWrite(HardState(term=term, commit_index=1), (entry,)))
+from tests.support.operator.backup_files import backup as backup
+from tests.support.operator.backup_files import write_second_entry
 
 
 def list_terms(log_path):
     with read_log(log_path) as (_, entries):
         return [entry.term for entry in entries]
-
-
-@pytest.fixture
-def backup(request, tmp_path, monkeypatch):
-    monkeypatch.setattr(LocalCluster, "start_nodes", lambda self, role: None)
-    with run_replicas(tmp_path, getattr(request, "param", 1)) as cluster:
-        config = load_config(cluster.layout.get_config_path(Role.REPLICA, 0), ReplicaConfig)
-        write_second_entry(config, term=2)
-        create_backup(config, root := tmp_path / "backup")
-        yield SimpleNamespace(config=config, root=root, log_path=DataDirectory(root).log_path)
 
 
 def test_misread_blob_stays_in_the_backup(backup):

@@ -7,8 +7,8 @@ from mirelay.operator.configuration.specification import NetworkSpecification
 from mirelay.operator.genesis import creation
 from mirelay.protocol.config_files import load_config
 from tests.operator.regression_network import write_regression_specification
-from tests.operator.test_specification import EXAMPLES_DIRECTORY
 from tests.support.known_bugs import expect_failure
+from tests.support.operator.specification import EXAMPLES_DIRECTORY
 
 EVIDENCE_SOURCE = "RegressionTask.parse_evidence = lambda self, text: None\n"
 

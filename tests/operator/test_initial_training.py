@@ -1,7 +1,6 @@
 import numpy as np
 import pytest
 
-from mirelay.operator.configuration.specification import ReplicaSpecification
 from mirelay.operator.genesis import inputs
 from mirelay.operator.genesis.creation import create_initial_model
 from mirelay.operator.genesis.training import InitialTrainer
@@ -10,9 +9,8 @@ from mirelay.tasks.training.recipe import create_recipe
 from mirelay.tasks.training.recipe_training import run_recipe_step, start_recipe_session
 from mirelay.tasks.training.runner import ModelRunner
 from tests.support.models import create_specification
+from tests.support.operator.initial_training import REPLICAS
 from tests.validation.offline_chain import ClusterDataset, ClusterTask
-
-REPLICAS = (ReplicaSpecification(port=1, internal_port=2),)
 
 
 def test_training_stops_before_the_model_overfits():

@@ -17,10 +17,10 @@ from mirelay.operator.recovery.backup import create_backup, restore_backup, veri
 from mirelay.protocol.network import Role
 from mirelay.storage import files
 from mirelay.storage.directories import stage_directory
-from tests.operator import test_backup_files
 from tests.support.commands import get_error_message, run_mirelay
+from tests.support.operator import backup_files as shared_backup_files
 
-backup = test_backup_files.backup
+backup = shared_backup_files.backup
 
 
 @pytest.mark.parametrize("names", [(), ("lost+found",)])

@@ -6,10 +6,10 @@ from msgspec.structs import replace
 from mirelay.protocol import events
 from mirelay.protocol.records import PayoutBatch
 from tests.ledger.driver import compute_hash, forge_entry
-from tests.operator import test_payouts
-from tests.operator.test_payouts import FIRST
+from tests.support.operator import payouts as shared_payouts
+from tests.support.operator.payouts import FIRST
 
-driver = test_payouts.driver
+driver = shared_payouts.driver
 
 
 def withdraw_to_two_references(driver):

@@ -5,36 +5,17 @@ import contextlib
 import shutil
 import sys
 
-import numpy as np
 import torch
 from msgspec.structs import replace
 
 from mirelay.operator.genesis.staging import stage_inputs
 from mirelay.operator.recipes import fetch_recipe
 from mirelay.protocol.tokens import encode_invite
-from mirelay.tasks.photos.dataset import PhotoDataset, write_pack
-from mirelay.tasks.photos.options import PhotoClassOptions
 from tests.contributor.network import run_network
 from tests.contributor.scripted import ScriptedOptions
 from tests.support.commands import run_mirelay_json
-from tests.tasks.backbone_models import CLASS_NAMES, load_model, save_model
-
-OPTIONS = {"class_names": CLASS_NAMES, "image_size": 8}
-
-
-def create_examples(seed, count):
-    """The label is the brightest color channel."""
-    generator = np.random.default_rng(seed)
-    colors = generator.integers(192, size=(count, 1, 1, 3))
-    images = colors + generator.integers(64, size=(count, 8, 8, 3))
-    return images.astype(np.uint8), colors.argmax(axis=3).flatten()
-
-
-def write_examples(path, seed, count):
-    images, labels = create_examples(seed, count)
-    options = PhotoClassOptions(**OPTIONS, patch_size=4)
-    write_pack(PhotoDataset([], labels, images.__getitem__), options, path)
-    return path
+from tests.support.operator.pretrained_network import OPTIONS, create_examples, write_examples
+from tests.tasks.backbone_models import load_model, save_model
 
 
 async def test_contributor_trains_a_pretrained_resnet_that_its_library_loads(tmp_path, monkeypatch):

@@ -1,41 +1,15 @@
 """`set` and `set-recipe` commit only what honest turns can pass."""
 
-import dataclasses
-from contextlib import asynccontextmanager
-
 import pytest
-from msgspec.structs import replace
 
 from mirelay.operator import recipes
-from mirelay.operator.genesis.creation import create_initial_model
 from mirelay.operator.recipes import change_recipe, fetch_recipe
 from mirelay.protocol.commands import ChangeRecipe
 from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.signing import SigningKey
-from mirelay.simulation.cluster.local import reserve_replicas
-from tests.operator.regression_network import write_regression_specification
-from tests.support.networks import connect_network, run_cluster, run_replicas
-
-
-@asynccontextmanager
-async def run_regression_network(directory, tensor_count=0, worker_count=None, **fields):
-    """`tensor_count` adds the limits of further buffers."""
-    specification = write_regression_specification(directory, **fields)
-    model = create_initial_model(specification)
-    limits = {f"encoder.layers.{index}.weight": 0.125 for index in range(tensor_count)}
-    limits |= model.limits.max_buffer_changes
-    model = dataclasses.replace(model, limits=replace(model.limits, max_buffer_changes=limits))
-    with reserve_replicas(1) as replicas:
-        specification = replace(specification, replicas=replicas)
-        with run_cluster(specification, model, directory, worker_count) as cluster:
-            async with connect_network(cluster, directory, is_validator_scripted=False) as network:
-                yield network
-
-
-async def measure_recipe(network, **values):
-    path = network.directory / "secret.npy"
-    return await change_recipe(network.operator, values, "", secret_data=path, step_count=12)
+from tests.support.networks import connect_network, run_replicas
+from tests.support.operator.running_changes import measure_recipe, run_regression_network
 
 
 async def test_new_optimizer_gets_its_own_learning_rate(tmp_path):

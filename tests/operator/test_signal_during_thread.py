@@ -11,11 +11,11 @@ import numpy as np
 import pytest
 
 from mirelay.operator.threads import run_cancellable_thread
-from tests.operator import test_rotation
 from tests.operator.regression_network import create_rows
+from tests.support.operator import rotation as shared_rotation
 from tests.support.waiting import TIMEOUT_S
 
-network = test_rotation.network
+network = shared_rotation.network
 
 _LOADER_SOURCE = """
 import contextlib, os, tempfile, time
@@ -40,7 +40,7 @@ RegressionTask.load_dataset = load_table
 
 @pytest.fixture(autouse=True)
 def replace_loader(monkeypatch):
-    monkeypatch.setattr(test_rotation, "_LOADER_SOURCE", _LOADER_SOURCE)
+    monkeypatch.setattr(shared_rotation, "_LOADER_SOURCE", _LOADER_SOURCE)
 
 
 @pytest.mark.skipif(os.name != "posix", reason="It needs SIGTERM.")

@@ -17,8 +17,7 @@ from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ValidatorConfig
 from tests.support.commands import get_error_message, run_mirelay_json
 from tests.support.models import create_stub_model
-
-EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
+from tests.support.operator.specification import EXAMPLES_DIRECTORY
 
 
 @pytest.fixture

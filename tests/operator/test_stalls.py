@@ -19,8 +19,8 @@ from mirelay.protocol.stalls import list_stalls
 from mirelay.replica.leadership import GRACE_PERIOD_MS, HANDOFF_GRACE_PERIOD_MS, LeadershipMonitor
 from mirelay.scheduling.clock import LedgerClock
 from mirelay.scheduling.waiting import estimate_wait
-from tests.operator.test_diagnosis import NETWORK, SCHEDULER
-from tests.operator.test_diagnosis import REPLICA as LEADER
+from tests.support.operator.diagnosis import NETWORK, SCHEDULER
+from tests.support.operator.diagnosis import REPLICA as LEADER
 
 FOLLOWER = replace(LEADER, replica_id=1, is_leader=False)
 CANDIDATE = replace(FOLLOWER, leader_id=None)

@@ -18,8 +18,8 @@ from mirelay.validation import references, steering
 from mirelay.validation.calibration import CalibrationError
 from mirelay.validation.public_limits import decode_limits
 from tests.operator.regression_network import write_regression_specification
-from tests.operator.test_running_changes import measure_recipe, run_regression_network
 from tests.support.models import create_stub_model
+from tests.support.operator.running_changes import measure_recipe, run_regression_network
 
 LATE_DIVERGENCE_SOURCE = """
 class DivergingOptimizer(torch.optim.SGD):

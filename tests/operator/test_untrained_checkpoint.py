@@ -5,14 +5,11 @@ import pytest
 import safetensors.numpy
 
 from mirelay.operator.genesis import inputs
+from mirelay.operator.genesis.creation import create_initial_model
 from mirelay.tasks.training.runner import ModelRunner
-from tests.operator.test_initial_training import (
-    REPLICAS,
-    ClusterDataset,
-    ClusterTask,
-    create_initial_model,
-    create_specification,
-)
+from tests.support.models import create_specification
+from tests.support.operator.initial_training import REPLICAS
+from tests.validation.offline_chain import ClusterDataset, ClusterTask
 
 
 @pytest.mark.parametrize("optimizer", ["adamw", "natural"])

@@ -30,8 +30,8 @@ from mirelay.protocol.records import Audit, Challenge, Outcome
 from mirelay.protocol.signing import Purpose
 from mirelay.storage.keys import load_key
 from tests.ledger.driver import forge_entry
-from tests.releases.test_stored_data import extract_archive, load_entries, load_replica_config
-from tests.releases.test_turn_states import ARCHIVE_PATH
+from tests.support.releases.stored_data import extract_archive, load_entries, load_replica_config
+from tests.support.releases.turn_states import ARCHIVE_PATH
 
 LATE_TIME_MS = 10**6  # After every window.
 

@@ -3,7 +3,6 @@
 import contextlib
 import json
 import shutil
-from pathlib import Path
 
 import msgspec
 import pytest
@@ -16,17 +15,16 @@ from mirelay.operator.configuration.layout import NetworkLayout
 from mirelay.protocol.entries import compute_entry_hash
 from mirelay.protocol.signing import SigningKey
 from mirelay.replica.entry_reader import EntryReader, read_genesis_entry
-from tests.releases.test_stored_data import (
+from tests.support.actors import ScriptedContributor, ScriptedValidator
+from tests.support.releases.open_turns import ARCHIVE_PATH
+from tests.support.releases.stored_data import (
     extract_archive,
     list_entry_hashes,
     load_entries,
     load_lines,
     start_stored_network,
 )
-from tests.releases.test_turn_states import assert_preserved
-from tests.support.actors import ScriptedContributor, ScriptedValidator
-
-ARCHIVE_PATH = Path(__file__).parent / "archives/open-turns/1.tar.xz"
+from tests.support.releases.turn_states import assert_preserved
 
 
 @pytest.fixture

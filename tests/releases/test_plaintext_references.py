@@ -2,8 +2,8 @@
 
 import msgspec
 
-from tests.releases.test_stored_data import ARCHIVE_PATHS, extract_archive, start_stored_network
 from tests.support.known_bugs import expect_failure
+from tests.support.releases.stored_data import ARCHIVE_PATHS, extract_archive, start_stored_network
 
 
 @expect_failure("U4: the hash of an entry covers its reference")

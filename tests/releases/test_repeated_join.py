@@ -11,7 +11,7 @@ from mirelay.protocol.errors import RequestError
 from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.vouchers import VoucherToken
 from tests.releases.create_archive import ACCOUNT_NAMES
-from tests.releases.test_stored_data import (
+from tests.support.releases.stored_data import (
     ARCHIVE_PATHS,
     extract_archive,
     load_lines,

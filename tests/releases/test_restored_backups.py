@@ -10,9 +10,9 @@ from mirelay.operator.configuration.layout import NetworkLayout
 from mirelay.protocol.network import Role
 from mirelay.protocol.rules_versions import MIN_RULES_VERSION
 from tests.releases.create_archive import ACCOUNT_NAMES, REPLICA_COUNT
-from tests.releases.test_stored_data import ARCHIVE_PATHS, extract_archive, start_stored_network
-from tests.releases.test_turn_states import check_continuation, wait_for_upgrade
 from tests.support.commands import run_mirelay_json
+from tests.support.releases.stored_data import ARCHIVE_PATHS, extract_archive, start_stored_network
+from tests.support.releases.turn_states import check_continuation, wait_for_upgrade
 
 
 def restore_with_new_keys(directory):

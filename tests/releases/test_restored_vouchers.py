@@ -23,7 +23,7 @@ from mirelay.replica.disk.trust import record_log_replacement
 from mirelay.replica.proposer import Proposer
 from mirelay.replica.routes import writes
 from tests.releases.create_archive import REPLICA_COUNT
-from tests.releases.test_stored_data import (
+from tests.support.releases.stored_data import (
     ARCHIVE_PATHS,
     extract_archive,
     load_lines,

@@ -3,105 +3,42 @@
 A failure here means that a change breaks users' networks. Change the code, never an archive.
 """
 
-import asyncio
-import contextlib
 import json
-import re
 import shutil
-import tarfile
-from pathlib import Path
 
 import msgspec
 import pytest
 from safetensors.numpy import load_file
 
 from mirelay.client.exports import export_ledger, export_model
-from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.account import fetch_statement, join_network
 from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.key_backup import decode_backup
 from mirelay.contributor.state import StateDirectory
 from mirelay.ledger.verification import verify_ledger
-from mirelay.operator.configuration.layout import NetworkLayout, save_invite
+from mirelay.operator.configuration.layout import NetworkLayout
 from mirelay.operator.payments.payouts import export_payouts
 from mirelay.operator.recovery.backup import restore_backup, verify_backup
 from mirelay.protocol import commands, events
-from mirelay.protocol.config_files import load_config
-from mirelay.protocol.entries import (
-    STORED_ENTRY_DECODER,
-    decode_entry,
-)
-from mirelay.protocol.network import Role
-from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.records import Outcome
 from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.tokens import decode_voucher
-from mirelay.simulation.cluster.local import reserve_replicas
-from tests.contributor.network import EXAMPLES_PER_TURN, Network
-from tests.releases.create_archive import ACCOUNT_NAMES, REPLICA_COUNT, VOUCHER_AMOUNT
-
-ARCHIVE_PATHS = sorted((Path(__file__).parent / "archives").glob("*.tar.xz"))
-
-
-def extract_archive(path, directory):
-    with tarfile.open(path) as archive:
-        archive.extractall(directory, filter="data")
-    return directory
+from tests.contributor.network import EXAMPLES_PER_TURN
+from tests.releases.create_archive import ACCOUNT_NAMES, VOUCHER_AMOUNT
+from tests.support.releases.stored_data import (
+    ARCHIVE_PATHS,
+    extract_archive,
+    list_entry_hashes,
+    load_entries,
+    load_lines,
+    load_replica_config,
+    start_stored_network,
+)
 
 
 @pytest.fixture(params=ARCHIVE_PATHS, ids=lambda path: path.name)
 def directory(request, tmp_path):
     return extract_archive(request.param, tmp_path / "stored")
-
-
-def load_lines(path):
-    return path.read_bytes().splitlines()
-
-
-def load_entries(path):
-    return [decode_entry(STORED_ENTRY_DECODER.decode(line)) for line in load_lines(path)]
-
-
-def load_replica_config(layout, index):
-    return load_config(layout.get_config_path(Role.REPLICA, index), ReplicaConfig)
-
-
-def replace_ports(layout, replicas):
-    """The stored ports may be in use on this machine. Nothing else is edited."""
-    ports = {}
-    for index, replica in enumerate(replicas):
-        config = load_replica_config(layout, index)
-        ports |= {config.port: replica.port, config.internal_port: replica.internal_port}
-    pattern = re.compile(rf"\b({'|'.join(map(str, ports))})\b")
-
-    def replace_text(text):
-        return pattern.sub(lambda match: str(ports[int(match[0])]), text)
-
-    root = layout.directory.parent
-    for path in [*root.rglob("config.toml"), *root.rglob("invite.json")]:
-        path.write_text(replace_text(path.read_text()))
-    invite = layout.load_invite()
-    urls = tuple(map(replace_text, invite.urls))
-    save_invite(layout.operator_directory, msgspec.structs.replace(invite, urls=urls))
-
-
-@contextlib.asynccontextmanager
-async def start_stored_network(directory, prepare_directory=None):
-    layout = NetworkLayout(directory / "network")
-    async with contextlib.AsyncExitStack() as stack:
-        replace_ports(layout, stack.enter_context(reserve_replicas(REPLICA_COUNT)))
-        if prepare_directory:
-            await asyncio.to_thread(prepare_directory, directory)
-        client = await stack.enter_async_context(NetworkClient(layout.load_invite()))
-        network = Network(directory, layout, client)
-        for index in range(REPLICA_COUNT):
-            await network.start_replica(index)
-            stack.push_async_callback(network.stop_replica, index)
-        yield network
-
-
-def list_entry_hashes(path):
-    return [json.loads(line)["hash"] for line in load_lines(path)]
 
 
 def test_ledgers_replay_to_their_stored_hashes(directory):

@@ -18,7 +18,7 @@ from mirelay.replica.server import run_replica
 from mirelay.simulation.cluster.local import reserve_replicas
 from tests.contributor.network import Network, run_in_background
 from tests.releases.create_archive import REPLICA_COUNT, UNANSWERED_AMOUNT, UNANSWERED_REFERENCE
-from tests.releases.test_stored_data import (
+from tests.support.releases.stored_data import (
     extract_archive,
     list_entry_hashes,
     load_replica_config,

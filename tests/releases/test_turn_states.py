@@ -2,13 +2,11 @@
 
 import asyncio
 import json
-from pathlib import Path
 
 import aiohttp
 import msgspec
 import pytest
 
-from mirelay.client.exports import export_ledger
 from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.ledger.verification import verify_ledger
 from mirelay.operator.configuration.layout import NetworkLayout
@@ -16,30 +14,26 @@ from mirelay.operator.payments.payouts import export_payouts
 from mirelay.protocol import commands
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.network import Role
-from mirelay.protocol.rules_versions import MIN_RULES_VERSION
 from mirelay.protocol.signing import Purpose, SigningKey
 from mirelay.protocol.tls_contexts import create_client_context
 from mirelay.replica.proposer import Proposer
 from mirelay.replica.rules_support import RulesSupport
 from tests.releases.create_archive import REPLICA_COUNT
-from tests.releases.test_stored_data import (
+from tests.support.actors import ScriptedValidator
+from tests.support.commands import run_mirelay_process
+from tests.support.releases.stored_data import (
     extract_archive,
-    list_entry_hashes,
     load_lines,
     start_stored_network,
 )
-from tests.support.actors import ScriptedValidator
-from tests.support.commands import run_mirelay_process
+from tests.support.releases.turn_states import (
+    ARCHIVE_PATH,
+    assert_preserved,
+    check_continuation,
+    wait_for_upgrade,
+)
 from tests.support.waiting import wait_until
 
-ARCHIVE_PATH = Path(__file__).parent / "archives/open-turns/2.tar.xz"
-# A restart of all replicas changes these fields of the head and the status.
-RESTART_FIELDS = {"signed_head", "cold_start_index"}
-REMOVED_FIELDS = {
-    *("role", "due_ms", "deadline_ms", "promoted_ms", "latency_ms", "is_disrupted"),  # Of a turn.
-    *("withdrawal_fee", "expiry_fee", "has_priority", "are_payouts_held"),
-}
-RECEIPT_TEXT_FIELDS = {"summary", "advice", "reason", "evidence"}  # No ledger stores them.
 POSITION_FIELDS = ("time_ms", "ledger_index", "ledger_hash")  # Of the head and the status.
 OLD_MESSAGES = {
     "/v1/presence": (
@@ -80,24 +74,6 @@ def old_follower_ids(monkeypatch):
 
     monkeypatch.setattr(RulesSupport, "record_version", record_old_version)
     return replica_ids
-
-
-async def wait_for_upgrade(client):
-    return await wait_until(client.get_status, lambda item: item.rules_version == MIN_RULES_VERSION)
-
-
-def assert_preserved(stored, actual, path=""):
-    """`actual` may have additional fields, but no additional list items."""
-    if isinstance(stored, dict):
-        for key in stored.keys() - RESTART_FIELDS - REMOVED_FIELDS - RECEIPT_TEXT_FIELDS:
-            assert key in (actual or {}), f"{path}.{key}"
-            assert_preserved(stored[key], actual[key], f"{path}.{key}")
-    elif isinstance(stored, list):
-        assert len(actual) == len(stored), path
-        for index, item in enumerate(stored):
-            assert_preserved(item, actual[index], f"{path}[{index}]")
-    else:
-        assert actual == stored, path
 
 
 async def test_api_returns_what_the_release_returned(directory, expected, old_follower_ids):
@@ -209,13 +185,6 @@ async def check_upgraded_state(client, expected):
             await client._read_json(f"{path}/statement", object),
         )
         assert after["balance"] + after["locked"] == before["balance"] + before["locked"]
-
-
-async def check_continuation(client, directory):
-    await export_ledger(client, export_path := directory / "continued.jsonl")
-    stored_hashes = list_entry_hashes(directory / "ledger.jsonl")
-    assert list_entry_hashes(export_path)[: len(stored_hashes)] == stored_hashes
-    assert verify_ledger(load_lines(export_path)).rules_version == MIN_RULES_VERSION
 
 
 async def test_upgrade_keeps_every_credit_and_every_submitted_turn_settles(directory, expected):

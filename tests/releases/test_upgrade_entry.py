@@ -10,7 +10,7 @@ from mirelay.protocol.entries import Proposal, decode_body
 from mirelay.protocol.records import Ticket
 from mirelay.protocol.rules_versions import MIN_RULES_VERSION
 from tests.ledger.rejoins import check_rejoin_entries
-from tests.releases.test_stored_data import ARCHIVE_PATHS, extract_archive, load_entries
+from tests.support.releases.stored_data import ARCHIVE_PATHS, extract_archive, load_entries
 
 
 def compute_claim(state, account_id):

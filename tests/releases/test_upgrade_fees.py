@@ -13,7 +13,7 @@ from mirelay.protocol.events import Transfer
 from mirelay.protocol.rules_versions import MIN_RULES_VERSION
 from mirelay.replica.entry_reader import EntryReader
 from tests.contributor.network import TIMEOUT_S
-from tests.releases.test_stored_data import (
+from tests.support.releases.stored_data import (
     ARCHIVE_PATHS,
     extract_archive,
     load_entries,

@@ -9,7 +9,7 @@ from mirelay.protocol.config_files import ConfigError
 from mirelay.tasks.custom.pinning import load_pinned_task
 from mirelay.validation.public_limits import adapt_limits
 from mirelay.validation.turn_settings import load_turn_settings
-from tests.releases.test_stored_data import (
+from tests.support.releases.stored_data import (
     ARCHIVE_PATHS,
     extract_archive,
     start_stored_network,

@@ -12,10 +12,11 @@ from mirelay.protocol.entries import Proposal
 from mirelay.protocol.events import Transfer
 from mirelay.protocol.records import Closure
 from mirelay.replica import proposer
-from tests.deterministic.network_definition import OPERATOR_KEY, compute_hash, create_message
+from tests.deterministic.network_definition import OPERATOR_KEY, compute_hash
 from tests.deterministic.simulator import skip_signature_checks
 from tests.ledger.driver import LedgerDriver
-from tests.replica.test_core import HOLDER, SUBMISSION, Network
+from tests.support.replica.batches import create_registration, register_account
+from tests.support.replica.core import HOLDER, SUBMISSION, Network
 
 
 @pytest.fixture(autouse=True)
@@ -29,14 +30,6 @@ def create_distant_network():
     for machine in network.followers:
         machine.send_delay_ms = 300
     return network
-
-
-def create_registration():
-    return commands.RedeemVoucher(create_message(OPERATOR_KEY, commands.Voucher(1000)))
-
-
-def register_account(network, index):
-    return network.post_request(compute_hash(f"account {index}"), create_registration())
 
 
 def test_small_requests_share_one_round_trip_and_large_ones_are_split(monkeypatch):

@@ -10,9 +10,9 @@ from functools import partial
 import pytest
 
 from mirelay.replica.blobs import replay
-from tests.replica import test_repair
+from tests.support.replica import repair as shared_repair
 
-host = test_repair.host
+host = shared_repair.host
 
 
 def raise_io_error(*arguments):

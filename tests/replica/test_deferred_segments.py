@@ -6,8 +6,8 @@ from mirelay.protocol.network import Role
 from mirelay.protocol.subjects import compute_subject_hash
 from tests.deterministic.network_definition import create_member
 from tests.deterministic.simulator import skip_signature_checks
-from tests.replica.test_core import HOLDER, SEGMENT, SUBMISSION, Network
 from tests.support.findings import HARM
+from tests.support.replica.core import HOLDER, SEGMENT, SUBMISSION, Network
 
 
 def test_segment_of_a_refused_turn_is_released_before_its_deposit():

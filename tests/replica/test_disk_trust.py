@@ -13,7 +13,7 @@ from mirelay.consensus.messages import Entry, Rejoin
 from mirelay.consensus.write_counter import WriteCounter
 from mirelay.replica.disk import trust
 from mirelay.replica.disk.data_directory import DataDirectory
-from tests.consensus.test_log_store import ENTRIES, HARD_STATE, corrupt_entry
+from tests.support.consensus.log_store import ENTRIES, HARD_STATE, corrupt_entry
 
 BARRIER = b'{"events":[{"type":"turn_closed"}]}'
 TRANSFER = b'{"events":[{"type":"transfer"}]}'

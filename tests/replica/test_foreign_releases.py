@@ -7,8 +7,8 @@ import pytest
 from mirelay.protocol.errors import RequestError
 from mirelay.replica.routes.reads import ReadApi
 from tests.deterministic import disasters, simulator
-from tests.replica.test_core import HOLDER, SEGMENT, SUBMISSION, Network
-from tests.replica.test_log_loss import require_recovery, void_submission
+from tests.support.replica.core import HOLDER, SEGMENT, SUBMISSION, Network
+from tests.support.replica.log_loss import require_recovery, void_submission
 
 LOST_HISTORY_LENGTH = 300
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from mirelay.consensus.errors import HistoryConflictError
 from mirelay.consensus.messages import AppendRequest, Entry, Rejoin
 from tests.deterministic.simulator import skip_signature_checks
-from tests.replica.test_core import HOLDER, SEGMENT, SUBMISSION, Network
+from tests.support.replica.core import HOLDER, SEGMENT, SUBMISSION, Network
 
 
 def test_fetched_blob_does_not_raise_the_conflict_of_its_held_request():

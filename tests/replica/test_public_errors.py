@@ -6,9 +6,9 @@ import pytest
 
 from mirelay.protocol.errors import RequestError
 from mirelay.replica.blobs.served_files import ServedFiles
-from tests.replica import test_repair
+from tests.support.replica import repair as shared_repair
 
-host = test_repair.host
+host = shared_repair.host
 
 
 async def test_storage_error_names_its_cause_but_no_path(host, monkeypatch):

@@ -9,7 +9,7 @@ from mirelay.protocol.rules_versions import MAX_RULES_VERSION
 from mirelay.protocol.steering import Steering
 from tests.deterministic.network_definition import OPERATOR_KEY, create_blob, create_message
 from tests.deterministic.simulator import skip_signature_checks
-from tests.replica.test_core import Network
+from tests.support.replica.core import Network
 
 
 @pytest.fixture

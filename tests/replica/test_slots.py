@@ -10,9 +10,9 @@ from mirelay.client.transfers import describe_blob
 from mirelay.protocol import events
 from mirelay.protocol.errors import ErrorCode
 from mirelay.storage.blobs import get_blob_path
-from tests.end_to_end.test_late_holder import check_only_child
-from tests.end_to_end.test_replication import kill_replicas, refuse_blob_writes, start_replicas
 from tests.replica.raw_http import format_signed, format_upload
+from tests.support.end_to_end.late_holder import check_only_child
+from tests.support.end_to_end.replication import kill_replicas, refuse_blob_writes, start_replicas
 from tests.support.networks import INITIAL_BALANCE, list_events
 from tests.support.waiting import wait_until
 

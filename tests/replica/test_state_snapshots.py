@@ -15,7 +15,6 @@ from unittest.mock import patch
 import aiohttp
 import msgspec
 import pytest
-import rocksdict
 from hypothesis import settings
 from hypothesis.stateful import invariant, run_state_machine_as_test
 
@@ -26,13 +25,11 @@ from mirelay.consensus.log_store import SqliteLogStore
 from mirelay.consensus.messages import Entry
 from mirelay.ledger.machine import Ledger, create_genesis_entry
 from mirelay.ledger.tables import AppendOnlyList
-from mirelay.protocol import commands
 from mirelay.protocol.checkpoints import CHECKPOINT_HEADER
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.entries import Proposal
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig
-from mirelay.protocol.signing import SigningKey
 from mirelay.replica.blobs.retention import BlobRetention
 from mirelay.replica.core import AppliedState
 from mirelay.replica.disk import snapshot_codec
@@ -52,7 +49,8 @@ from mirelay.replica.disk.trust import open_write_counter
 from mirelay.simulation.faults.disks import flip_bits
 from mirelay.storage.blobs import get_blob_path
 from tests.ledger.driver import LedgerDriver
-from tests.ledger.test_state_machine import LedgerMachine
+from tests.support.ledger.state_machine import LedgerMachine
+from tests.support.replica.state_snapshots import register_accounts, wait_for_snapshot
 from tests.support.waiting import wait_until
 
 
@@ -221,34 +219,6 @@ def test_log_skips_only_a_prefix_that_it_has_on_a_current_disk(tmp_path, is_disk
 def execute_statement(path, statement):
     with closing(sqlite3.connect(path)) as connection, connection:
         return connection.execute(statement).fetchall()
-
-
-async def register_accounts(network):
-    """Register enough accounts for a snapshot."""
-    keys = [SigningKey.generate() for _ in range(150)]
-    for start in range(0, len(keys), 50):
-        await asyncio.gather(
-            *(
-                network.client.submit_request(
-                    key, network.operator.issue_voucher(7).create_request(key.public_key)
-                )
-                for key in keys[start : start + 50]
-            )
-        )
-    return keys
-
-
-async def wait_for_snapshot(network, directory):
-    async def find_root():
-        await network.client.submit_request(network.operator.key, commands.FundPool(1))
-        path, access_type = str(directory.state_snapshot_path), rocksdict.AccessType.read_only()
-        with (
-            suppress(Exception),  # The replica can replace a file while it is being opened.
-            rocksdict.Rdict(path, rocksdict.Options(raw_mode=True), None, access_type) as database,
-        ):
-            return database.get(b"root")
-
-    await wait_until(find_root)
 
 
 async def fetch_across_restart(network, path):

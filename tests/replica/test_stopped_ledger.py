@@ -10,9 +10,9 @@ from mirelay.protocol.subjects import compute_subject_hash
 from tests.deterministic import disasters
 from tests.deterministic.network_definition import OPERATOR_KEY, create_blob, create_member
 from tests.deterministic.simulator import skip_signature_checks
-from tests.replica.test_core import HOLDER, SUBMISSION, Network
-from tests.replica.test_log_loss import salvage_machine
 from tests.support.findings import GATE_FINDINGS
+from tests.support.replica.core import HOLDER, SUBMISSION, Network
+from tests.support.replica.log_loss import salvage_machine
 
 
 @pytest.fixture(autouse=True)

@@ -8,7 +8,7 @@ from mirelay.ledger.books import LedgerInvariantError
 from mirelay.replica.certificate_expiry import step_down_at_expiry
 from tests.deterministic import simulator
 from tests.deterministic.machine import SnapshotFile
-from tests.replica.test_core import Network
+from tests.support.replica.core import Network
 
 
 @pytest.fixture

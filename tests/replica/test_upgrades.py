@@ -16,8 +16,8 @@ from mirelay.protocol.node_config import ValidatorConfig
 from mirelay.protocol.rules_versions import MAX_RULES_VERSION
 from mirelay.replica.core import ReplicaCore
 from mirelay.validator.connection import create_validator_client
-from tests.releases.test_open_turns import ARCHIVE_PATH
-from tests.releases.test_stored_data import extract_archive, start_stored_network
+from tests.support.releases.open_turns import ARCHIVE_PATH
+from tests.support.releases.stored_data import extract_archive, start_stored_network
 from tests.support.waiting import wait_until
 
 

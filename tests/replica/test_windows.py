@@ -13,9 +13,9 @@ from tests.deterministic.network_definition import (
     create_member,
 )
 from tests.deterministic.simulator import skip_signature_checks
-from tests.replica import test_core
-from tests.replica.test_batches import register_account
-from tests.replica.test_core import HOLDER, SUBMISSION, Network
+from tests.support.replica import core as shared_core
+from tests.support.replica.batches import register_account
+from tests.support.replica.core import HOLDER, SUBMISSION, Network
 
 WINDOW_MS = 40_000
 
@@ -23,7 +23,7 @@ WINDOW_MS = 40_000
 @pytest.fixture
 def network(monkeypatch):
     """Turn 1 is audited, and awaits the end of its window."""
-    monkeypatch.setattr(test_core, "PARAMETERS", replace(PARAMETERS, window_ms=WINDOW_MS))
+    monkeypatch.setattr(shared_core, "PARAMETERS", replace(PARAMETERS, window_ms=WINDOW_MS))
     with skip_signature_checks():
         network = Network()
         network.commit_request(HOLDER, SUBMISSION)

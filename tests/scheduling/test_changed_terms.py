@@ -7,7 +7,7 @@ from mirelay.protocol import commands
 from mirelay.scheduling.jobs import JobTable
 from tests.deterministic.network_definition import OPERATOR_KEY
 from tests.scheduling.harness import Harness
-from tests.scheduling.test_jobs import poll_for_job
+from tests.support.scheduling.jobs import poll_for_job
 
 
 def accept_turn_before_change(**changes):

@@ -3,7 +3,7 @@
 import pytest
 
 from mirelay.protocol.api import JobKind
-from tests.scheduling.test_job_order import BACKLOG, SaturatedValidator
+from tests.support.scheduling.job_order import BACKLOG, SaturatedValidator
 
 
 @pytest.mark.parametrize("backlog", [BACKLOG, 24])

@@ -8,12 +8,7 @@ from mirelay.scheduling.jobs import JobTable
 from tests.deterministic.network_definition import OPERATOR_KEY
 from tests.scheduling.harness import Harness
 from tests.support.findings import HARM
-
-
-def poll_for_job(table, validator_index, time_ms):
-    table.record_poll(validator_index, None, time_ms)
-    job = table.take_job(validator_index, time_ms)
-    return job and job.job_id
+from tests.support.scheduling.jobs import poll_for_job
 
 
 def create_job_table(*, is_accepted, **parameters):

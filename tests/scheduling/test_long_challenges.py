@@ -6,7 +6,8 @@ from mirelay.protocol import commands, events
 from mirelay.protocol.records import UnconfirmedFinding
 from mirelay.scheduling.jobs import JobTable
 from tests.scheduling.harness import Harness
-from tests.scheduling.test_jobs import HARM, poll_for_job
+from tests.support.findings import HARM
+from tests.support.scheduling.jobs import poll_for_job
 
 GATE_TIMEOUT_MS, TURN_DURATION_MS, START_MS = 2000, 1000, 10_000
 

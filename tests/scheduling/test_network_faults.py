@@ -7,8 +7,8 @@ from mirelay.protocol import commands
 from mirelay.protocol.network import Role
 from mirelay.protocol.subjects import compute_subject_hash
 from tests.deterministic.network_definition import OPERATOR_KEY, create_blob, create_member
-from tests.scheduling.test_leases import ABANDONED, VOIDED, TurnHarness
-from tests.scheduling.test_slots import Pipeline
+from tests.support.scheduling.leases import ABANDONED, VOIDED, TurnHarness
+from tests.support.scheduling.slots import Pipeline
 
 
 def report_inverse(pipeline):

@@ -4,7 +4,7 @@ import pytest
 
 from mirelay.protocol import commands
 from tests.scheduling.relay_model import RelayModel, Workload
-from tests.scheduling.test_slots import Pipeline
+from tests.support.scheduling.slots import Pipeline
 
 
 def start_pipeline():

@@ -23,7 +23,7 @@ from mirelay.simulation.performance.steps import list_kept_turns
 from mirelay.simulation.performance.summary import summarize_performance
 from mirelay.simulation.progress import RunProgress
 from mirelay.simulation.scenario import Scenario
-from tests.simulation.test_report import create_history, run_turn
+from tests.support.simulation.report import create_history, run_turn
 
 
 @pytest.mark.parametrize("start_s", [111, 109.5])

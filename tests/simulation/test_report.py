@@ -21,7 +21,6 @@ from mirelay.simulation.history import (
     PooledInterval,
     ReferenceTurn,
     ResourcesSampled,
-    TurnSent,
     TurnTrained,
     UploadStarted,
     VersionScored,
@@ -30,31 +29,7 @@ from mirelay.simulation.performance.steps import compute_busy_share
 from mirelay.simulation.progress import RunProgress
 from mirelay.simulation.report import create_report
 from mirelay.simulation.scenario import Scenario
-
-
-def run_turn(progress, behavior, start_s, outcome, *, reward=0, forfeited=0):
-    turn_id, parent = len(progress.turns) + 1, progress.head_version
-    assignment = events.TurnAssigned(turn_id, behavior, parent, "", 400, 0)
-    progress.apply_event(assignment, start_s)
-    if outcome is not Outcome.ABANDONED:
-        progress.apply_event(events.TurnSubmitted(turn_id, (), ""), start_s + 8)
-    if outcome is Outcome.PAID:
-        acceptance = events.VersionAccepted(parent + 1, parent, "", turn_id, 0, reasons=())
-        progress.apply_event(acceptance, start_s + 10)
-    reason_code = "withdrawn" if outcome is Outcome.ABANDONED else "code"
-    closing = events.TurnClosed(turn_id, outcome, reason_code, reward, 0, forfeited, reasons=())
-    progress.apply_event(closing, start_s + 10)
-    return TurnTrained(
-        turn_id, start_s + 1, start_s + 7, 10, parent, cpu_duration_s=4, example_count=64
-    )
-
-
-def create_history(records):
-    """Add a submission for each training that has none."""
-    deliveries = [
-        TurnSent(item.turn_id, 1, 0, 0) for item in records if isinstance(item, TurnTrained)
-    ]
-    return History([*deliveries, *records])
+from tests.support.simulation.report import create_history, run_turn
 
 
 def test_report_uses_the_harness_labels_and_the_surviving_lineage():

@@ -4,7 +4,7 @@ import msgspec
 
 from mirelay.simulation.preparation import prepare_inputs
 from mirelay.simulation.scenario import Scenario
-from tests.end_to_end.test_demo import SCENARIO
+from tests.support.end_to_end.demo import SCENARIO
 
 
 def test_shard_of_a_sole_contributor_covers_turns_at_the_highest_speed(tmp_path):

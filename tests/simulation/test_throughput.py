@@ -7,7 +7,7 @@ from mirelay.protocol.records import Outcome
 from mirelay.simulation.history import DownloadCounted, History, StorageMeasured, TurnSent
 from mirelay.simulation.performance.throughput import summarize_throughput
 from mirelay.simulation.progress import RunProgress
-from tests.simulation.test_report import run_turn
+from tests.support.simulation.report import run_turn
 
 
 def test_rate_counts_distinct_paid_honest_accounts_in_the_lineage():

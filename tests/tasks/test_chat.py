@@ -11,6 +11,8 @@ from mirelay.tasks.chat import packing
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.task import TaskError
 from mirelay.tasks.training.quality import measure_quality
+from tests.support.tasks.chat import RECORDS, import_chat
+from tests.support.tasks.chat import task as task
 from tests.tasks.backbone_models import import_library
 from tests.tasks.sequence_models import (
     TEMPLATE,
@@ -25,21 +27,8 @@ from tests.tasks.sequence_models import (
     write_records,
 )
 
-RECORDS = [create_conversation("Hi", "Yes"), create_conversation("One", "Two", "Three", "No")]
 MESSAGES = RECORDS[0]["messages"]
 EXPECTED = ("<s>[user]Hi<end>\n[assistant]Yes<end>", "Yes<end>")
-
-
-def import_chat(directory, model_fields=(), **options):
-    model_directory = save_chat_model(directory / "model", **dict(model_fields))
-    path = write_records(directory / "training.jsonl", *RECORDS)
-    runner, weights = import_task("chat", model_directory, path, **options)
-    return runner, weights, runner.task.load_dataset(path)
-
-
-@pytest.fixture(scope="module")
-def task(tmp_path_factory):
-    return import_chat(tmp_path_factory.mktemp("chat"), max_length=64)[0].task
 
 
 @pytest.mark.parametrize(

@@ -12,6 +12,12 @@ from mirelay.tasks.models.checkpoint import load_checkpoint
 from mirelay.tasks.models.random_state import GlobalRandomState
 from mirelay.tasks.task import TaskError, TrainingRecipe
 from mirelay.tasks.training.runner import ModelRunner
+from tests.support.tasks.backbones import (
+    LIBRARIES,
+    compute_task_logits,
+    import_options,
+    load_inputs,
+)
 from tests.tasks.backbone_models import (
     CLASS_NAMES,
     compute_library_logits,
@@ -19,7 +25,6 @@ from tests.tasks.backbone_models import (
     load_model,
     save_model,
 )
-from tests.tasks.test_backbones import LIBRARIES, compute_task_logits, import_options, load_inputs
 
 VIT_FIELDS = {
     "hidden_size": 16,

@@ -2,12 +2,13 @@
 
 import os
 
+import av
 import pytest
 
 from mirelay.tasks.sequences.examples import UnusableError
 from mirelay.tasks.speech.audio import decode_audio
+from tests.support.tasks.speech import task  # noqa: F401
 from tests.tasks.sequence_models import read_examples, write_tone
-from tests.tasks.test_speech import av, task  # noqa: F401
 
 CODECS = {"wav": "pcm_s16le", "aiff": "pcm_s16be", "mp3": "mp3", "opus": "libopus"}
 CODECS |= {"webm": "libopus", "flac": "flac", "m4a": "aac"}

@@ -8,6 +8,7 @@ import torch
 from mirelay.tasks.photos.backbones.task import BackboneTask
 from mirelay.tasks.pretrained.export import export_model
 from mirelay.weights.snapshot import save_weights
+from tests.support.tasks.backbones import compute_task_logits, load_inputs
 from tests.tasks.backbone_models import (
     CLASS_NAMES,
     compute_library_logits,
@@ -15,7 +16,6 @@ from tests.tasks.backbone_models import (
     load_model,
     save_model,
 )
-from tests.tasks.test_backbones import compute_task_logits, load_inputs
 
 
 def check_import_and_export(directory, library, architecture):

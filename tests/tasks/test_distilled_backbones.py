@@ -6,13 +6,13 @@ import torch
 
 from mirelay.tasks.models.random_state import GlobalRandomState
 from mirelay.tasks.training.runner import ModelRunner
+from tests.support.tasks.backbones import compute_task_logits, load_inputs
 from tests.tasks.backbone_models import (
     CLASS_NAMES,
     compute_library_logits,
     import_library,
     load_model,
 )
-from tests.tasks.test_backbones import compute_task_logits, load_inputs
 
 CONFIG_FIELDS = {
     "swiftformer": {"depths": [1] * 4, "embed_dims": [16, 24, 32, 48], "image_size": 32},

@@ -15,6 +15,7 @@ from mirelay.tasks.registry import load_task
 from mirelay.tasks.speech.audio import decode_audio
 from mirelay.tasks.task import TaskError
 from tests.support.known_bugs import expect_failure
+from tests.support.tasks.backbones import import_options, load_inputs
 from tests.tasks.backbone_models import import_library, load_model, save_model
 from tests.tasks.photo_files import create_image
 from tests.tasks.sequence_models import (
@@ -30,7 +31,6 @@ from tests.tasks.sequence_models import (
     write_records,
     write_tone,
 )
-from tests.tasks.test_backbones import import_options, load_inputs
 
 MISREAD_NAMES = {"wide.png", "erased.png", "drawing.png"}
 

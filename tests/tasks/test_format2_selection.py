@@ -7,8 +7,8 @@ from PIL import Image
 
 from mirelay.tasks.photos.color_spaces import list_conversions
 from mirelay.tasks.registry import load_task
+from tests.support.tasks.photo_metadata import VARIANTS
 from tests.tasks.photo_files import create_image
-from tests.tasks.test_photo_metadata import VARIANTS
 
 
 def write_directory(directory):

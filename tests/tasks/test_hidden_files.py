@@ -10,7 +10,7 @@ import pytest
 from mirelay.tasks.photos.decoding import SkipReason
 from mirelay.tasks.photos.scanning import scan_directory
 from mirelay.tasks.text.files import scan_text_files
-from tests.tasks.test_photo_exclusions import create_files, scan_paths
+from tests.support.tasks.photo_exclusions import create_files, scan_paths
 
 ATTRIBUTES = {
     "macOS": {"st_flags": stat.UF_HIDDEN},

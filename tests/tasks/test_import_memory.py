@@ -3,9 +3,9 @@
 import torch
 
 from tests.support.known_bugs import expect_failure
+from tests.support.tasks.chat import RECORDS
 from tests.tasks.backbone_models import import_library
 from tests.tasks.sequence_models import import_task, save_chat_model, write_records
-from tests.tasks.test_chat import RECORDS
 
 
 @expect_failure("F1152: the comparison with the original model holds all of it in float32")

@@ -11,7 +11,7 @@ from mirelay.tasks.sequences.recordings import (
     compute_recording_signature,
 )
 from mirelay.tasks.speech.audio import SAMPLE_RATE, decode_audio
-from tests.tasks.test_recording_segments import convert_recording
+from tests.support.tasks.recording_segments import convert_recording
 
 
 def create_speech(seed, duration_s):

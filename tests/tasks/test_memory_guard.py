@@ -10,8 +10,8 @@ from mirelay.tasks.models import memory_guard
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.task import TaskError
 from mirelay.tasks.training.runner import ModelRunner
+from tests.support.tasks.backbones import import_options
 from tests.tasks.backbone_models import save_model
-from tests.tasks.test_backbones import import_options
 
 
 def set_free_memory(monkeypatch, size_bytes):

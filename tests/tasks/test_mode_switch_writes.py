@@ -8,7 +8,7 @@ from torch import nn
 from mirelay.tasks.task import TaskError
 from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.secret_gradient import compute_mean_gradient
-from tests.tasks.test_plain_pytorch import (
+from tests.support.tasks.plain_pytorch import (
     ARRAY_WRITES,
     INDICES,
     INPUTS,

@@ -13,9 +13,9 @@ from mirelay.tasks.registry import load_task
 from mirelay.tasks.task import TaskError
 from mirelay.tasks.training.runner import ModelRunner
 from mirelay.weights.snapshot import save_weights
+from tests.support.tasks.backbones import import_options
+from tests.support.tasks.chat import import_chat
 from tests.tasks.backbone_models import save_model
-from tests.tasks.test_backbones import import_options
-from tests.tasks.test_chat import import_chat
 
 
 def test_field_that_transformers_stores_under_an_alias_is_kept(tmp_path):

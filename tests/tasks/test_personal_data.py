@@ -3,14 +3,14 @@
 import pytest
 
 from mirelay.tasks.text.personal_data import PERSONAL_DATA, has_personal_data
+from tests.support.tasks.chat import import_chat
+from tests.support.tasks.speech import import_speech
 from tests.tasks.sequence_models import (
     create_conversation,
     read_examples,
     write_records,
     write_tone,
 )
-from tests.tasks.test_chat import import_chat
-from tests.tasks.test_speech import import_speech
 
 
 @pytest.mark.parametrize(

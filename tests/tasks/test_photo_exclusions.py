@@ -1,12 +1,11 @@
 import json
-import os
 
 import pytest
 
 from mirelay.cli.indexing import index_with_progress
 from mirelay.tasks.photos.decoding import SkipReason
-from mirelay.tasks.photos.scanning import scan_directory
 from mirelay.tasks.task import TaskError
+from tests.support.tasks.photo_exclusions import create_files, scan_paths
 from tests.tasks.photo_files import write_photos
 
 EXCLUDED_DIRECTORIES = {
@@ -25,19 +24,6 @@ EXCLUDED_DIRECTORIES = {
     "Catalog Previews.lrdata": SkipReason.PROGRAM_DATA,
     "Android/data": SkipReason.PROGRAM_DATA,
 }
-
-
-def create_files(root, *names):
-    for name in names:
-        (root / name).parent.mkdir(parents=True, exist_ok=True)
-        (root / name).touch()
-
-
-def scan_paths(root, class_names=()):
-    scan = scan_directory(root, class_names)
-    paths = {os.fsdecode(file.path) for file in scan.files if not file.path.endswith(b".json")}
-    skipped_paths = (item for item in scan.skipped_paths if not item.path.endswith(b".json"))
-    return paths, {os.fsdecode(path): reason for path, reason in skipped_paths}
 
 
 @pytest.mark.parametrize(("name", "reason"), EXCLUDED_DIRECTORIES.items())

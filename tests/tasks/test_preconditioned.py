@@ -19,16 +19,16 @@ from mirelay.tasks.training.recipe_training import (
     train_recipe_turn,
 )
 from mirelay.tasks.training.runner import ModelRunner
-from tests.tasks.test_chat import import_chat
-from tests.tasks.test_recipe import ClusterDataset
-from tests.tasks.test_speech import import_speech
+from tests.support.tasks.chat import import_chat
+from tests.support.tasks.recipe import ClusterDataset
+from tests.support.tasks.speech import import_speech
 
 DATASET = ClusterDataset(1600)
 
 
 class Network:
     def __init__(self, **overrides):
-        self.runner = ModelRunner(load_task("tests.tasks.test_recipe:PlainTask", {}))
+        self.runner = ModelRunner(load_task("tests.support.tasks.recipe:PlainTask", {}))
         fields = {"optimizer": "natural", "learning_rate": 0.1} | overrides
         self.recipe = create_recipe(self.runner.task, fields)
         self.weights = self.runner.create_initial_weights(0)

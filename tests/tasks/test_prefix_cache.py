@@ -6,56 +6,15 @@ import sys
 import numpy as np
 import pytest
 import torch
-from torch import nn
 
 from mirelay.contributor.cache_filling import CacheFiller
 from mirelay.tasks.compute import backend_selection
-from mirelay.tasks.models.model_state import bind_weights, create_manifest, read_weights
-from mirelay.tasks.models.random_state import GlobalRandomState
 from mirelay.tasks.photos.augmentation import select_views
-from mirelay.tasks.pretrained.prefix_cache import PrefixCache
-from mirelay.tasks.pretrained.tuning import configure_tuning
+from tests.support.tasks.backbones import LIBRARIES, load_inputs
+from tests.support.tasks.prefix_cache import INPUTS, CachedModel
 from tests.tasks.backbone_models import save_model
 from tests.tasks.photo_files import create_image
 from tests.tasks.sequence_models import predict_text, train_weights
-from tests.tasks.test_backbones import LIBRARIES, load_inputs
-
-INPUTS = torch.linspace(-1, 1, 24).view(6, 4)
-
-
-class Network(nn.Module):
-    def __init__(self, has_skip_connection=False):
-        super().__init__()
-        self.blocks = nn.ModuleList(
-            nn.Sequential(nn.Linear(4, 4), nn.BatchNorm1d(4), nn.Dropout(), nn.Linear(4, 4))
-            for _ in range(3)
-        )
-        self.has_skip_connection = has_skip_connection
-
-    def forward(self, inputs):
-        first = self.blocks[0](inputs)
-        return self.blocks[2](self.blocks[1](first)) + self.has_skip_connection * first
-
-
-class CachedModel:
-    def __init__(self, **options):
-        with GlobalRandomState(0).activate():
-            self.model = configure_tuning(Network(**options), ["blocks.2"]).eval()
-        self.weights = read_weights(self.model, create_manifest(self.model))
-        self.cache = PrefixCache()
-        self.cache.attach_model(self.model, lambda model: model(INPUTS[:1]))
-
-    def run_model(self, inputs):
-        """Return the number of computed rows, and whether the result equals the uncached one."""
-        model, counts = self.model, []
-        with bind_weights(model, self.weights):
-            expected = model.eval()(inputs)
-            model.blocks[0].train()  # Its dropout must not reach an entry.
-            with model.blocks[0][0].register_forward_pre_hook(
-                lambda _, args: counts.append(len(*args))
-            ):
-                actual = self.cache.run_model(model, inputs, lambda rows: model(inputs[rows]))
-        return sum(counts), actual.allclose(expected, atol=1e-6)
 
 
 def test_each_input_is_computed_once_until_a_buffer_changes():

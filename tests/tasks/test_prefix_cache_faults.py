@@ -8,7 +8,7 @@ from types import SimpleNamespace
 import pytest
 import torch
 
-from tests.tasks.test_prefix_cache import INPUTS, CachedModel
+from tests.support.tasks.prefix_cache import INPUTS, CachedModel
 
 
 def open_cache(directory):

@@ -2,8 +2,8 @@
 
 import pytest
 
+from tests.support.tasks.chat import import_chat
 from tests.tasks.sequence_models import create_conversation, read_examples, write_records
-from tests.tasks.test_chat import import_chat
 
 
 @pytest.mark.parametrize(

@@ -8,8 +8,8 @@ from mirelay.tasks.data.example_ids import list_example_ids, resolve_aliases
 from mirelay.tasks.data.selection import DataSelection, Exclusion, Review
 from mirelay.tasks.photos.decoding import SkipReason
 from mirelay.tasks.text.formats import TextFormat, use_text_format
+from tests.support.tasks.chat import task  # noqa: F401
 from tests.tasks.sequence_models import create_conversation, read_examples, write_records
-from tests.tasks.test_chat import task  # noqa: F401
 
 HISTORY = create_conversation("I am Mina", "Hello")["messages"]
 EQUAL_RECORDS = [

@@ -2,8 +2,8 @@
 
 import pytest
 
+from tests.support.tasks.chat import task  # noqa: F401
 from tests.tasks.sequence_models import create_conversation, read_examples, write_records
-from tests.tasks.test_chat import task  # noqa: F401
 
 
 @pytest.mark.parametrize(

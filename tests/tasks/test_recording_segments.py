@@ -5,16 +5,9 @@ import pytest
 from mirelay.tasks.sequences.examples import UnusableError
 from mirelay.tasks.speech.audio import decode_audio
 from mirelay.tasks.text.formats import TextFormat, use_text_format
+from tests.support.tasks.recording_segments import convert_recording
+from tests.support.tasks.speech import task  # noqa: F401
 from tests.tasks.sequence_models import read_examples, write_records, write_tone
-from tests.tasks.test_speech import av, task  # noqa: F401
-
-
-def convert_recording(path, suffix):
-    with av.open(path) as source, av.open(path.with_suffix(f".{suffix}"), "w") as target:
-        stream = target.add_stream(suffix, rate=16_000, layout="mono")
-        for frame in (*source.decode(audio=0), None):
-            target.mux(stream.encode(frame))
-    return path.with_suffix(f".{suffix}")
 
 
 @pytest.mark.parametrize(

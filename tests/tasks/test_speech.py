@@ -8,31 +8,19 @@ from mirelay.cli.network.text import _format_quality
 from mirelay.operator.genesis.training import InitialTrainer
 from mirelay.tasks.speech.audio import decode_audio
 from mirelay.tasks.task import TaskError
+from tests.support.tasks.speech import import_speech
+from tests.support.tasks.speech import task as task
 from tests.tasks.backbone_models import import_library
 from tests.tasks.sequence_models import (
     check_gradients,
     export_weights,
-    import_task,
     predict_text,
     read_examples,
-    save_speech_model,
     train_weights,
     write_tone,
 )
 
 PROMPT = "<|startoftranscript|><|de|><|transcribe|><|notimestamps|>"
-
-
-def import_speech(directory, decoder_layer_count=1, **options):
-    write_tone(directory / "training/a.wav").with_suffix(".txt").write_text("Ab c.")
-    model_directory = save_speech_model(directory / "model", decoder_layer_count)
-    runner, weights = import_task("speech", model_directory, directory / "training", **options)
-    return runner, weights, runner.task.load_dataset(directory / "training")
-
-
-@pytest.fixture(scope="module")
-def task(tmp_path_factory):
-    return import_speech(tmp_path_factory.mktemp("speech"), language="German")[0].task
 
 
 @pytest.mark.parametrize(

@@ -14,8 +14,8 @@ from mirelay.tasks.task import TaskError
 from mirelay.tasks.text.files import scan_text_files
 from mirelay.tasks.text.formats import TextFormat, use_text_format
 from mirelay.validator.secret_data import load_secret_data
+from tests.support.tasks.chat import import_chat
 from tests.tasks.sequence_models import create_conversation, write_records
-from tests.tasks.test_chat import import_chat
 
 # Each format skips the text of its own key, and those of the smaller keys.
 TEXTS = {

@@ -3,8 +3,8 @@
 from msgspec.structs import replace
 
 from mirelay.validation.public_limits import derive_client_limits
+from tests.support.validation.honest_turns import NoisyDataset, count_refusals
 from tests.validation.growing_chain import PRECONDITIONED_FIELDS, GrowingChain
-from tests.validation.test_honest_turns import NoisyDataset, count_refusals
 
 
 def test_most_large_turns_are_accepted_near_a_plateau():

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.support.known_bugs import expect_failure
-from tests.validation.test_dormant_backdoor import attack_honest_turn, split_skewed_collection
+from tests.support.validation.dormant_backdoor import attack_honest_turn, split_skewed_collection
 
 SEEDS = range(300, 305)
 

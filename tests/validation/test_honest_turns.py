@@ -12,24 +12,11 @@ from mirelay.validation.public_limits import derive_client_limits
 from mirelay.validation.rate_steering import steer_recipe
 from mirelay.validation.undo import subtract_delta
 from tests.support.known_bugs import expect_failure
+from tests.support.validation.honest_turns import NoisyDataset, count_refusals
 from tests.validation.growing_chain import PRECONDITIONED_FIELDS, GrowingChain
-from tests.validation.offline_chain import CLASS_COUNT, ClusterDataset
+from tests.validation.offline_chain import ClusterDataset
 
 PAY_SEED_OFFSETS = range(0, 4000, 1000)
-
-
-class NoisyDataset(ClusterDataset):
-    """A fifth of the labels are random, so the loss soon reaches a plateau."""
-
-    def __init__(self, seed, example_count):
-        super().__init__(seed, example_count)
-        generator = np.random.default_rng([seed, 2])
-        is_random = generator.random(example_count) < 0.2
-        self.labels[is_random] = generator.integers(CLASS_COUNT, size=is_random.sum())
-
-
-def count_refusals(results):
-    return sum(result.outcome != "accepted" for result in results)
 
 
 @expect_failure("F1581: the gate refuses about a tenth of a custom task's AdamW turns")

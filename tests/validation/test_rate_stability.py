@@ -16,7 +16,7 @@ from mirelay.validation import references, steering
 from mirelay.validation.public_limits import decode_limits, encode_limits
 from mirelay.validation.rate_steering import steer_recipe
 from mirelay.validation.turn_settings import load_turn_settings
-from tests.validation.test_rate_steering import Chain
+from tests.support.validation.rate_steering import Chain
 
 
 @functools.cache

@@ -10,8 +10,8 @@ from msgspec.structs import replace
 from mirelay.validation.reference_turns import iterate_reference_versions, train_reference_turn
 from mirelay.validation.secret_sample import SecretSample
 from mirelay.validator.worker import _derive_sampling_key
+from tests.support.validation.stalled_gate import RECIPE, get_gate
 from tests.validation.offline_chain import ClusterDataset
-from tests.validation.test_stalled_gate import RECIPE, get_gate
 
 
 class DamagedDataset(ClusterDataset):

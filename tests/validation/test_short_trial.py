@@ -7,12 +7,12 @@ from msgspec.structs import replace
 from mirelay.tasks.data.subsets import create_subset
 from mirelay.tasks.metric.measurement import measure_metric
 from mirelay.tasks.registry import load_task
+from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
 from mirelay.tasks.training.recipe_fitting import fit_recipe
 from mirelay.tasks.training.recipe_training import train_recipe_turn
 from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.rate_stability import is_rate_unstable
 from tests.tasks.example_tasks import create_dataset
-from tests.tasks.test_synthetic_images import TINY_TASK_OPTIONS
 
 DIVERGING_RATE = 3.8
 

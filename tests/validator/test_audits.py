@@ -10,12 +10,8 @@ from mirelay.ledger import lineage
 from mirelay.tasks.training.recipe import RecipeSettings
 from mirelay.validation import delta_history
 from tests.support.known_bugs import expect_failure
+from tests.support.validator.audits import chain as chain
 from tests.validator.random_chain import RandomChain
-
-
-@pytest.fixture
-def chain(tmp_path):
-    return RandomChain(tmp_path)
 
 
 @pytest.mark.parametrize("event", ["none", "restart", "replacement"])

@@ -4,36 +4,16 @@ import asyncio
 
 import pytest
 
-from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.validator.versions import VersionReader
 from tests.contributor.network import BALANCE, run_in_background, run_network
 from tests.contributor.scripted import HeldTraining
+from tests.support.validator.copy_flows import fetch_delta, submit_delta
 
 
 @pytest.fixture
 async def network(tmp_path):
     async with run_network(tmp_path, has_validator=False, gate_timeout_ms=120_000) as network:
         yield network
-
-
-async def fetch_delta(network, start_version, end_version):
-    synchronizer = WeightsSynchronizer(network.client, network.directory / "weights")
-    await network.wait_for_turn(end_version, lambda turn: turn.version)
-    start, end = [await synchronizer.get_weights(item) for item in (start_version, end_version)]
-    return end.parameters - start.parameters
-
-
-async def submit_delta(network, account, delta, before_step=None):
-    def add_delta(trainer):
-        weights = trainer.base.weights.copy()
-        weights.parameters += delta
-        return weights
-
-    options = network.create_options(
-        turn_count=32, create_weights=add_delta, before_step=before_step
-    )
-    *_, turn = await network.contribute(account, options)
-    return await network.wait_for_turn(turn.turn_id)
 
 
 async def test_undone_delta_is_paid_once(network):

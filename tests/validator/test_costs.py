@@ -4,9 +4,9 @@ import torch
 
 from mirelay.validation.secret_checks import SecretChecker
 from tests.support.known_bugs import expect_failure
+from tests.support.validation.honest_turns import NoisyDataset
 from tests.validation.growing_chain import PRECONDITIONED_FIELDS, GrowingChain
 from tests.validation.offline_chain import ClusterTask
-from tests.validation.test_honest_turns import NoisyDataset
 from tests.validator.random_chain import RandomChain
 
 # 18 CPU s a version, at 14.6 ms a pass (journal/validator-scaling.md).

@@ -14,8 +14,8 @@ from mirelay.validation.findings import Finding, ReasonCode
 from mirelay.validation.secret_checks import SecretChecker
 from tests.contributor.network import BALANCE, run_network
 from tests.contributor.scripted import ScriptedOptions
-from tests.end_to_end.test_frozen_blobs import damage_frozen_files
-from tests.operator.test_pretrained_network import OPTIONS, write_examples
+from tests.support.end_to_end.frozen_blobs import damage_frozen_files
+from tests.support.operator.pretrained_network import OPTIONS, write_examples
 from tests.tasks.backbone_models import save_model
 
 

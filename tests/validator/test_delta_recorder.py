@@ -16,9 +16,10 @@ from mirelay.tasks.metric.factor import create_diagonal_factor
 from mirelay.tasks.metric.metric import Metric, TensorMetric
 from mirelay.validation.delta_history import WHITENED_POWER, DeltaHistory
 from tests.ledger.driver import VALIDATORS, LedgerDriver, get_refusal_code
-from tests.validator import test_audits
+from tests.support.validator import audits as shared_audits
+from tests.validator.random_chain import RandomChain
 
-chain = test_audits.chain
+chain = shared_audits.chain
 
 
 @pytest.fixture(autouse=True)
@@ -60,7 +61,7 @@ async def test_successful_retry_ends_the_loss_for_all_readers(chain):
 @pytest.mark.parametrize("is_inverse", [False, True])
 async def test_undo_that_a_restored_backup_lacks_is_forgotten(chain, tmp_path, is_inverse):
     """F1925: this validator would otherwise judge differently from one that has just started."""
-    restored = test_audits.RandomChain(tmp_path)
+    restored = RandomChain(tmp_path)
     for item in (chain, restored):
         deltas = item.append_versions(6)
         item.revert_version(6)

@@ -8,8 +8,8 @@ import pytest
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.validator import early_ancestor, evidence
 from mirelay.validator.early_ancestor import find_early_ancestor
+from tests.support.validator.evidence_terms import PARENT_SCORES, evaluate_scores
 from tests.validation.lineage_reader import LineageReader, create_worker
-from tests.validator.test_evidence_terms import PARENT_SCORES, evaluate_scores
 
 # Three quarters of the decrease in log loss, from 16 to 1, are reached at 2.
 LOSSES = dict(enumerate([1000, 16, 12, 8, 6, 4, 3, 2.1, 1.9, 1.5, *[1.0] * 3000]))

@@ -9,7 +9,6 @@ from types import SimpleNamespace
 
 import pytest
 
-from mirelay.operator.monitoring.health import fetch_network_health
 from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.records import Outcome
 from mirelay.validation.secret_checks import SecretChecker
@@ -18,16 +17,7 @@ from mirelay.validator.secret_data import load_secret_data
 from mirelay.validator.segments import SegmentPrefetcher
 from mirelay.validator.worker import PausableRunner
 from tests.contributor.network import TIMEOUT_S, run_in_background, run_network
-
-
-async def wait_for_validator(network, process, condition):
-    async with asyncio.timeout(TIMEOUT_S):
-        while True:
-            assert not process.done()
-            scheduler = (await fetch_network_health(network.operator.invite)).scheduler
-            if scheduler and condition(status := scheduler.validators[0]):
-                return status
-            await asyncio.sleep(0.1)
+from tests.support.validator.failures import wait_for_validator
 
 
 def fill_disk(patch, _):

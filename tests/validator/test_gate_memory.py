@@ -8,7 +8,7 @@ import pytest
 from mirelay.validation.findings import Finding, ReasonCode
 from mirelay.validation.secret_checks import SecretChecker
 from tests.contributor.network import BALANCE, run_network
-from tests.validator.test_copy_flows import fetch_delta, submit_delta
+from tests.support.validator.copy_flows import fetch_delta, submit_delta
 
 
 @pytest.fixture

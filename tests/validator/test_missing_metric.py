@@ -1,9 +1,9 @@
 """F1909: a turn whose steering record has no metric is scored in the Euclidean one."""
 
 from mirelay.tasks.training.recipe import RecipeSettings
-from tests.validator import test_audits
+from tests.support.validator import audits as shared_audits
 
-chain = test_audits.chain
+chain = shared_audits.chain
 
 
 async def test_honest_sgd_turn_is_paid_and_an_old_sum_is_not(chain):

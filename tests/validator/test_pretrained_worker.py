@@ -7,9 +7,9 @@ import torch
 
 from mirelay.tasks.compute.backend import Backend
 from mirelay.validator.worker import PausableRunner, Worker
+from tests.support.tasks.backbones import load_inputs
 from tests.tasks.backbone_models import save_model
 from tests.tasks.photo_files import write_photos
-from tests.tasks.test_backbones import load_inputs
 
 
 @pytest.fixture

@@ -6,11 +6,13 @@ import pytest
 from mirelay.operator.monitoring.health import fetch_network_health
 from mirelay.protocol.config_files import ConfigError
 from mirelay.validator.process import run_validator
-from tests.validator import test_failures, test_process
+from mirelay.validator.worker import PausableRunner
+from tests.contributor.network import run_in_background, run_network
+from tests.support.validator.failures import wait_for_validator
 
 
 async def test_invalid_secret_data_is_reported_without_its_path(tmp_path):
-    async with test_process.run_network(tmp_path, has_validator=False) as network:
+    async with run_network(tmp_path, has_validator=False) as network:
         (path := tmp_path / "patients.json").write_text("{")
         config = msgspec.structs.replace(network.validator_config, secret_data=path)
         with pytest.raises(ConfigError, match="patients"):
@@ -24,15 +26,15 @@ async def test_failed_self_test_is_reported_without_its_text(tmp_path, monkeypat
         raise ValueError("could not convert 'Jane Doe'")
 
     async with (
-        test_process.run_network(tmp_path, has_validator=False) as network,
+        run_network(tmp_path, has_validator=False) as network,
         network.run_validator() as process,
     ):
         state = await network.create_account()
-        await test_failures.wait_for_validator(network, process, lambda item: item.is_online)
-        monkeypatch.setattr(test_failures.PausableRunner, "map_batches", raise_secret_cell)
-        async with test_failures.run_in_background(network.contribute(state)) as contribution:
+        await wait_for_validator(network, process, lambda item: item.is_online)
+        monkeypatch.setattr(PausableRunner, "map_batches", raise_secret_cell)
+        async with run_in_background(network.contribute(state)) as contribution:
             try:
-                status = await test_failures.wait_for_validator(
+                status = await wait_for_validator(
                     network, process, lambda item: item.problem and not item.is_online
                 )
             finally:

@@ -7,7 +7,7 @@ from mirelay.validation.findings import Finding, ReasonCode
 from mirelay.validation.secret_checks import SecretChecker
 from mirelay.validator.gradients import GradientCache
 from tests.contributor.network import BALANCE, run_network
-from tests.validator.test_copy_flows import fetch_delta, submit_delta
+from tests.support.validator.copy_flows import fetch_delta, submit_delta
 
 
 @pytest.mark.parametrize("is_near_limit", [False, True])

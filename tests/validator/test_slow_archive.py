@@ -10,9 +10,9 @@ import pytest
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.validator import lost_versions
 from mirelay.validator.versions import RecentWeights, VersionReader
-from tests.validator import test_audits
+from tests.support.validator import audits as shared_audits
 
-chain = test_audits.chain
+chain = shared_audits.chain
 VERSION_COUNT = 12
 READ_DELAY_S = 0.1
 

@@ -7,9 +7,9 @@ import torch
 from mirelay.tasks.metric.factor import create_diagonal_factor
 from mirelay.tasks.metric.metric import Metric, TensorMetric
 from mirelay.tasks.training.recipe import RecipeSettings
-from tests.validator import test_audits
+from tests.support.validator import audits as shared_audits
 
-chain = test_audits.chain
+chain = shared_audits.chain
 
 
 @pytest.mark.parametrize(("optimizer", "scored_power"), [("muon", -1), ("adamw", 0)])

@@ -10,9 +10,9 @@ from mirelay.tasks.metric.factor import create_diagonal_factor
 from mirelay.tasks.metric.metric import Metric, TensorMetric
 from mirelay.validation.reference_turns import ReferenceTurn
 from mirelay.validator.copies import CopySources
-from tests.validator import test_audits
+from tests.support.validator import audits as shared_audits
 
-chain = test_audits.chain
+chain = shared_audits.chain
 
 
 async def is_refused(chain, delta, *, is_author=False, refusal_count=0, train_reference=None):

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from mirelay.protocol.network import Role
 from mirelay.replica.serving import public_probe
 from tests.deterministic.simulator import skip_signature_checks
-from tests.replica.test_core import Network
+from tests.support.replica.core import Network
 
 
 @pytest.mark.parametrize("replica_count", [1, 3])
