@@ -15,6 +15,7 @@ from mirelay.protocol.records import Archive
 from mirelay.replica.blobs import rebuilder
 from mirelay.replica.core import ReplicaCore
 from mirelay.replica.disk.data_directory import DataDirectory
+from tests.support.end_to_end.archive import network as network
 from tests.support.end_to_end.archive import wait_for_files
 from tests.support.end_to_end.base_checkpoints import (
     archive_and_lose_versions,
