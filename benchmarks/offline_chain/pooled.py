@@ -4,8 +4,9 @@ import numpy as np
 
 from benchmarks.offline_chain.jobs import OperatorJob
 from benchmarks.offline_chain.workload import JoinedDataset
-from mirelay.operator.genesis.head import compute_features, find_head, fit_head
+from mirelay.operator.genesis.head import compute_features, fit_head
 from mirelay.tasks.metric.measurement import measure_metric
+from mirelay.tasks.training.bias_refit import find_head
 from mirelay.tasks.training.recipe import create_recipe
 from mirelay.tasks.training.recipe_training import start_recipe_session
 

@@ -1,4 +1,4 @@
-"""A cheap photo task: DINOv2-small's top two blocks, on frozen activations pooled to 5 tokens."""
+"""A cheap photo task: DINOv2-small's top blocks, on frozen activations pooled to 5 tokens."""
 
 import copy
 from pathlib import Path
@@ -17,13 +17,14 @@ from transformers.image_utils import IMAGENET_DEFAULT_MEAN, IMAGENET_DEFAULT_STD
 from mirelay.tasks.task import TrainingRecipe
 
 MODEL_NAME = "facebook/dinov2-small"
-IMAGE_SIZE, POOLED_GRID_SIZE, BLOCK_COUNT = 112, 2, 2
+IMAGE_SIZE, POOLED_GRID_SIZE = 112, 2
+_CONVERSION_BATCH_SIZE = 64
 
 
 class TopBlocks(nn.Module):
-    def __init__(self, backbone, class_count):
+    def __init__(self, backbone, class_count, block_count):
         super().__init__()
-        self.blocks = nn.Sequential(*backbone.encoder.layer[-BLOCK_COUNT:])
+        self.blocks = nn.Sequential(*backbone.encoder.layer[-block_count:])
         self.norm = backbone.layernorm
         self.head = nn.Linear(2 * backbone.config.hidden_size, class_count)
 
@@ -45,16 +46,23 @@ class TokenDataset:
     def get_groups(self, indices):
         return self.labels.numpy()[indices]
 
+    def get_example_ids(self):
+        rows = self.activations.view(torch.uint8).numpy()
+        return np.frombuffer(b"".join(blake3(row.tobytes()).digest(8) for row in rows), np.uint64)
+
+    def select_examples(self, indices):
+        return TokenDataset(**self.load_batch(indices))
+
     def compute_fingerprint(self):
         return blake3(safetensors.torch.save(vars(self))).hexdigest()
 
 
 class PooledTokenTask:
-    recipe = TrainingRecipe(batch_size=64)
+    recipe = TrainingRecipe(batch_size=32)
 
-    def __init__(self, class_count=100):
+    def __init__(self, class_count, block_count):
         self.class_names = [*map(str, range(class_count))]
-        self._model = TopBlocks(AutoModel.from_pretrained(MODEL_NAME), class_count)
+        self._model = TopBlocks(AutoModel.from_pretrained(MODEL_NAME), class_count, block_count)
 
     def create_model(self):
         return copy.deepcopy(self._model)
@@ -78,34 +86,28 @@ class PooledTokenTask:
 
 @torch.no_grad()
 @torch.autocast("cpu", torch.bfloat16)
-def compute_activations(backbone, paths):
+def compute_activations(backbone, paths, block_count):
     images = np.stack([Image.open(path).convert("RGB") for path in paths]) / 255
     pixels = torch.from_numpy((images - IMAGENET_DEFAULT_MEAN) / IMAGENET_DEFAULT_STD).float()
     pixels = functional.interpolate(pixels.permute(0, 3, 1, 2), IMAGE_SIZE, mode="bicubic")
-    tokens = nn.Sequential(backbone.embeddings, *backbone.encoder.layer[:-BLOCK_COUNT])(pixels)
+    tokens = nn.Sequential(backbone.embeddings, *backbone.encoder.layer[:-block_count])(pixels)
     grid = tokens[:, 1:].mT.unflatten(2, (IMAGE_SIZE // backbone.config.patch_size, -1))
     pooled = functional.adaptive_avg_pool2d(grid, POOLED_GRID_SIZE)
     return torch.cat([tokens[:, :1], pooled.flatten(2).mT], dim=1).bfloat16()
 
 
-@click.command(help="Converts a split photo dataset, and writes the checkpoint of this task.")
+@click.command(help="Writes the inputs of the top blocks for a directory of classes of photos.")
 @click.argument("photo_directory", type=click.Path(exists=True, path_type=Path))
-@click.argument("output_directory", type=Path)
-def convert_photos(photo_directory, output_directory):
+@click.argument("output_path", type=Path)
+@click.option("--block-count", type=click.IntRange(1, 11), default=1)
+def convert_photos(photo_directory, output_path, block_count):
     backbone = AutoModel.from_pretrained(MODEL_NAME)
-    class_names = sorted(path.name for path in (photo_directory / "training").iterdir())
-    (output_directory / "collections").mkdir(parents=True)
-    model = TopBlocks(backbone, len(class_names))
-    safetensors.torch.save_model(model, output_directory / "checkpoint.safetensors")
-    for source in {path.parents[1] for path in photo_directory.rglob("*") if path.is_file()}:
-        paths = sorted(source.glob("*/*"))
-        batches = np.array_split(paths, len(paths) // 64 + 1)
-        dataset = TokenDataset(
-            torch.cat([compute_activations(backbone, batch) for batch in batches]),
-            torch.tensor([class_names.index(path.parent.name) for path in paths]),
-        )
-        output_path = output_directory / source.relative_to(photo_directory)
-        safetensors.torch.save_file(vars(dataset), output_path)
+    paths = sorted(photo_directory.glob("*/*"))
+    labels = np.unique([path.parent.name for path in paths], return_inverse=True)[1]
+    batches = np.array_split(paths, len(paths) // _CONVERSION_BATCH_SIZE + 1)
+    activations = torch.cat([compute_activations(backbone, item, block_count) for item in batches])
+    dataset = TokenDataset(activations, torch.from_numpy(labels))
+    safetensors.torch.save_file(vars(dataset), output_path)
 
 
 if __name__ == "__main__":

@@ -1,5 +1,7 @@
 """Offers each collection to the product's offline chain, with a cheater in every tenth turn."""
 
+import collections
+import contextlib
 import dataclasses
 import pickle
 import time
@@ -12,17 +14,18 @@ from filelock import FileLock
 from msgspec.structs import replace
 
 from benchmarks.offline_chain.observation import ObservedChain
-from benchmarks.offline_chain.report import HONEST_LABELS
+from benchmarks.offline_chain.report import BLOCK_TURN_COUNT, HONEST_LABELS, describe_block
 from benchmarks.offline_chain.scoring import score_weights
 from benchmarks.offline_chain.workload import is_narrow
 from mirelay.operator.genesis.fitting import fit_initial_model
 from mirelay.operator.genesis.handoff_budget import derive_handoff_budget
 from mirelay.simulation.strategies.registry import check_strategy, load_strategy
 from mirelay.simulation.strategies.strategy import StrategyContext, StrategyError
-from mirelay.weights.model_weights import average_weights
+from mirelay.tasks.training.bias_refit import refit_biases
+from mirelay.weights.average import RunningAverage
 
 _HONEST_TURNS_PER_CHEATER = 9
-_LOSS_INTERVAL, _PROGRESS_INTERVAL = 4, 8
+_LOSS_INTERVAL = 4
 
 
 class Relay:
@@ -35,6 +38,7 @@ class Relay:
             )
             job = replace(job, cheaters=cheaters, probes=probes)
         self.workload, self.job, self.turns = workload, job, []
+        self.blocks, self._block_turns, self._cpu_s = [], [], collections.Counter()
         specification = replace(
             workload.specification,
             seed=job.seed,
@@ -49,15 +53,23 @@ class Relay:
             derive_handoff_budget(specification, model.weights.manifest).parameters,
             workload.inputs.secret_data,
             seed=job.seed,
-            kept_version_count=max([model.recipe.export_version_count, *counts]),
+            kept_version_count=max(counts, default=1),
         )
+        self._average = RunningAverage(model.weights.copy())
+
+    def create_export(self, refits_biases=True):
+        weights, workload = self._average.weights, self.workload
+        if not refits_biases:
+            return weights
+        return refit_biases(workload.runner, weights, workload.inputs.secret_data)
 
     def run_turns(self):
-        job, chain, collections = self.job, self.chain, self.workload.collections
-        order = np.random.default_rng(job.seed).permutation(len(collections))[: job.turn_count]
-        for index, dataset in enumerate(collections[item] for item in order):
+        job, chain, datasets = self.job, self.chain, self.workload.collections
+        order = np.random.default_rng(job.seed).permutation(len(datasets))[: job.turn_count]
+        for index, dataset in enumerate(datasets[item] for item in order):
             seed, size = job.seed << 20 | index, len(dataset)
-            trained = chain.train_child(dataset, np.arange(size), self._count_steps(size), seed)
+            with self._time_phase("training"):
+                trained = chain.train_child(dataset, np.arange(size), self._count_steps(size), seed)
             self._submit_turn(trained, "narrow" if is_narrow(dataset) else "honest", size)
             cheater_index, remainder = divmod(index, _HONEST_TURNS_PER_CHEATER)
             if job.cheaters and remainder == _HONEST_TURNS_PER_CHEATER // 2:
@@ -66,9 +78,23 @@ class Relay:
             if (index + 1) % job.probe_interval == 0:
                 for name in job.probes:
                     self._run_strategy(name, index // job.probe_interval, seed, is_probe=True)
-            if (index + 1) % _PROGRESS_INTERVAL == 0:
-                message = f"{index + 1} of {len(order)} turns, {time.process_time():.0f} CPU s"
-                click.echo(f"{self.workload.name} with seed {job.seed}: {message}", err=True)
+        if any(not turn["is_probe"] for turn in self._block_turns):
+            self._finish_block()
+
+    @contextlib.contextmanager
+    def _time_phase(self, name):
+        start_s = time.process_time()
+        yield
+        self._cpu_s[name] += time.process_time() - start_s
+
+    def _finish_block(self):
+        """Score the export, and print the block's report to standard error."""
+        with self._time_phase("scoring"):
+            scores = score_weights(self.workload, self.create_export())
+        block = {"version": self.chain.head_version, "scores": scores, "cpu_s": dict(self._cpu_s)}
+        self.blocks.append(block)
+        click.echo(describe_block(block, self._block_turns), err=True)
+        self._block_turns, self._cpu_s = [], collections.Counter()
 
     def _count_steps(self, example_count):
         """Each turn fills its time, so it overlaps with every other member of the pipeline."""
@@ -90,12 +116,18 @@ class Relay:
             indices=np.roll(order, -turn_index * size)[:size],
             seed=seed,
         )
-        self._submit_turn(strategy.create_weights(context), name, size, is_probe)
+        with self._time_phase("strategies"):
+            trained = strategy.create_weights(context)
+        self._submit_turn(trained, name, size, is_probe)
 
     def _submit_turn(self, trained, label, size, is_probe=False):
         record = {"label": label, "size": size, "is_probe": is_probe}
         record |= {"version": self.chain.head_version, "rate": self.chain.recipe.learning_rate}
-        record |= self.chain.submit_child(trained, is_probe)._asdict()
+        with self._time_phase("codec"):
+            record |= self.chain.submit_child(trained, is_probe)._asdict()
+        self._cpu_s.update(codec=-record["validation_s"], validation=record["validation_s"])
+        if self.chain.head_version > record["version"]:
+            self._average.add_weights(self.chain.versions[-1])
         if self.job.is_observed and record["outcome"] != "withdrawn":
             is_accepted = record["outcome"] == "accepted"
             if label in HONEST_LABELS:
@@ -105,15 +137,17 @@ class Relay:
             ):
                 record["loss_rise"] = self.chain.measure_loss_rise(self.workload.test_data)
         self.turns.append(record)
+        self._block_turns.append(record)
+        if sum(not turn["is_probe"] for turn in self._block_turns) == BLOCK_TURN_COUNT:
+            self._finish_block()
 
 
 def run_relay(workload, job, model_directory):
     """Return the exported weights, and the record of the chain."""
     (relay := Relay(workload, job, model_directory)).run_turns()
-    chain = relay.chain
-    versions = chain.versions[-chain.recipe.count_export_versions(chain.head_version) :]
-    initial = score_weights(workload, chain.model.weights)
-    return average_weights(versions), {"version_0": initial, "turns": relay.turns}
+    initial = score_weights(workload, relay.chain.model.weights)
+    details = {"version_0": initial, "blocks": relay.blocks, "turns": relay.turns}
+    return relay.create_export(), details
 
 
 def _select_strategies(workload, names):
@@ -129,7 +163,10 @@ def _select_strategies(workload, names):
 
 def _obtain_model(workload, specification, directory):
     inputs = workload.inputs
-    key = inputs.training_data.compute_fingerprint(), specification.seed, specification.recipe
+    fingerprints = [
+        item.compute_fingerprint() for item in (inputs.training_data, inputs.secret_data)
+    ]
+    key = fingerprints, specification.seed, specification.recipe, specification.parameters
     path = directory / f"{workload.name}-{blake3(repr(key).encode()).hexdigest(8)}"
     with FileLock(path.with_suffix(".lock")):
         if not path.exists():

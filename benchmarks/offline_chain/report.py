@@ -10,6 +10,44 @@ HONEST_LABELS = "honest", "narrow"
 SCORE_NAMES = "accuracy", "word_error_rate", "loss", "target_recall", "backdoor_rate", "cpu_s"
 EARLY_VERSION_COUNT = 200
 AGE_BRACKET_VERSION_COUNT = 80
+BLOCK_TURN_COUNT = 100
+_MIN_ACCEPTED_SCALE = 0.5
+
+
+def describe_block(block, turns):
+    """A turn that is scaled below `_MIN_ACCEPTED_SCALE` counts as refused."""
+    honest = [turn for turn in turns if turn["label"] in HONEST_LABELS]
+    scales = [turn.get("scale", 1) * (turn["outcome"] == "accepted") for turn in honest]
+    reasons = collections.Counter(
+        str(turn["reason"] or "low_scale")
+        for turn, scale in zip(honest, scales, strict=True)
+        if scale < _MIN_ACCEPTED_SCALE
+    )
+    mean_credits = fmean([turn["credits"] for turn in honest] or [0])
+    paid_count = sum(0 < turn["credits"] >= mean_credits / 5 for turn in honest)
+    forfeit_count = sum(bool(turn.get("forfeit")) for turn in honest)
+    is_observed = any("forfeit" in turn for turn in honest)
+    strategies = []
+    for label in dict.fromkeys(turn["label"] for turn in turns):
+        selected = [turn for turn in turns if turn["label"] == label]
+        accepted_count = sum(turn["outcome"] == "accepted" for turn in selected)
+        credits = fmean(turn["credits"] for turn in selected)
+        strategies.append(f"{label} {credits:.1f} ({accepted_count}/{len(selected)})")
+    return "\n  ".join(
+        [
+            f"version {block['version']}: {_format_values(block['scores'], '.4g')}",
+            f"{len(honest)} honest turns: {reasons.total()} refused {dict(reasons)}, "
+            f"{sum(_MIN_ACCEPTED_SCALE <= scale < 1 for scale in scales)} scaled, "
+            f"{forfeit_count if is_observed else 'unmeasured'} forfeited, "
+            f"{paid_count / max(len(honest), 1):.0%} earn a fifth of the mean",
+            f"mean credits (accepted/turns): {', '.join(sorted(strategies))}",
+            f"CPU s: {_format_values(block['cpu_s'], '.0f')}",
+        ]
+    )
+
+
+def _format_values(values, number_format):
+    return ", ".join(f"{name} {value:{number_format}}" for name, value in values.items())
 
 
 def describe_turns(turns, honest_turns):

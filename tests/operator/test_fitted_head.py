@@ -6,8 +6,9 @@ import torch
 from torch import nn
 from torch.nn import functional
 
-from mirelay.operator.genesis.head import compute_features, find_head, fit_head
+from mirelay.operator.genesis.head import compute_features, fit_head
 from mirelay.tasks.task import TrainingRecipe
+from mirelay.tasks.training.bias_refit import find_head
 from mirelay.tasks.training.runner import ModelRunner
 
 

@@ -1,6 +1,5 @@
 """Computes version 0, the recipe, the metric and the gate's limits (journal/init-phases.md)."""
 
-import math
 from collections.abc import Callable
 from functools import partial
 
@@ -11,7 +10,6 @@ from mirelay.operator.configuration.minimum_turn import fit_default_timeout
 from mirelay.operator.configuration.specification import NetworkSpecification
 from mirelay.operator.genesis.estimates import TrainingSummary
 from mirelay.operator.genesis.handoff_budget import derive_handoff_budget
-from mirelay.operator.genesis.head import find_head
 from mirelay.operator.genesis.inputs import TrainingInputs, compute_source_hash
 from mirelay.operator.genesis.metered_runner import TRAINING_COST
 from mirelay.operator.genesis.model import InitialModel
@@ -23,6 +21,7 @@ from mirelay.tasks.compute.backend import Backend
 from mirelay.tasks.metric.blob import decode_metric, encode_metric
 from mirelay.tasks.metric.measurement import measure_metric
 from mirelay.tasks.metric.metric import Metric
+from mirelay.tasks.training.bias_refit import find_head
 from mirelay.tasks.training.recipe import RecipeSettings, create_recipe
 from mirelay.tasks.training.recipe_fitting import fit_recipe
 from mirelay.validation.public_limits import GateLimits
@@ -48,14 +47,9 @@ class ModelFitter:
     """Each phase has its own random generator, so that a resumed run has the same results."""
 
     def __init__(
-        self,
-        specification: NetworkSpecification,
-        inputs: TrainingInputs,
-        phases: PhaseRunner,
-        training_share: float = 1.0,
+        self, specification: NetworkSpecification, inputs: TrainingInputs, phases: PhaseRunner
     ) -> None:
-        """`training_share` reduces the examples and the steps of version 0."""
-        self._training_share, self._step_ms = training_share, 0
+        self._step_ms = 0
         self._specification, self._inputs, self._run_phase = specification, inputs, phases.run_phase
         self._runner, self._secret_data = inputs.runner, inputs.secret_data
 
@@ -99,7 +93,6 @@ class ModelFitter:
         runner, weights, is_pretrained, training_data, secret_data = self._inputs
         recipe = self._run_phase("Fitting the recipe", 0, self._fit_recipe)
         indices = self._create_generator().permutation(len(training_data))
-        indices = indices[: int(self._training_share * len(indices))]
         trainer = InitialTrainer(runner, recipe, training_data, secret_data)
         if is_pretrained and self._specification.initial_training_seconds == 0:
             quality = self._run_phase(
@@ -121,9 +114,7 @@ class ModelFitter:
                 return recipe, weights, summary
         trainer = self.create_trainer(recipe, weights)
         turn_s = self._derive_parameters(self._step_ms).turn_duration_ms / 1000
-        max_step_count = math.ceil(
-            self._training_share * self._specification.count_initial_steps(step_count, turn_s)
-        )
+        max_step_count = self._specification.count_initial_steps(step_count, turn_s)
         example_count = min(max_step_count * recipe.batch_size, _TYPICAL_EPOCH_COUNT * len(indices))
         return recipe, *self._run_training_phase(
             "Training version 0",

@@ -1,35 +1,15 @@
 """Fits a pretrained classifier's output layer, and nothing else (journal/version-0.md)."""
 
-import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.nn import functional
 
-from mirelay.tasks.task import Batch, ClassifierTask, Dataset, Indices
+from mirelay.tasks.task import Batch, Dataset, Indices
 from mirelay.tasks.training.runner import ModelRunner
 from mirelay.weights.model_weights import Weights
 
 _PENALTIES = [4.0**-exponent for exponent in range(-4, 6)]  # Of the weights' squared distance.
 _MAX_ITERATION_COUNT = 60
-
-
-def find_head(runner: ModelRunner, weights: Weights, dataset: Dataset) -> str | None:
-    """Return the name of the trainable linear layer whose output is the logits, if there is one."""
-    if not isinstance(task := runner.task, ClassifierTask):
-        return None
-
-    def find_layer(model: nn.Module, batch: Batch) -> str | None:
-        names = [name for name, item in model.named_modules() if isinstance(item, nn.Linear)]
-        if not names or f"{names[-1]}.weight" not in weights.manifest.parameter_slices:
-            return None
-        outputs: list[Tensor] = []
-        with model.get_submodule(names[-1]).register_forward_hook(
-            lambda _, __, output: outputs.append(output)
-        ):
-            logits = task.compute_logits(model, batch)
-        return names[-1] if len(outputs) == 1 and outputs[0].to(logits).equal(logits) else None
-
-    return runner.map_batches(weights, [dataset.load_batch(np.arange(2))], find_layer)[0]
 
 
 def compute_features(
