@@ -20,7 +20,7 @@ RECEIPT_TEXT_FIELDS = {"summary", "advice", "reason", "evidence"}  # No ledger s
 
 
 async def wait_for_upgrade(client):
-    return await wait_until(client.get_status, lambda item: item.rules_version == MIN_RULES_VERSION)
+    return await wait_until(client.get_status, lambda item: item.rules_version >= MIN_RULES_VERSION)
 
 
 def assert_preserved(stored, actual, path=""):
@@ -41,4 +41,4 @@ async def check_continuation(client, directory):
     await export_ledger(client, export_path := directory / "continued.jsonl")
     stored_hashes = list_entry_hashes(directory / "ledger.jsonl")
     assert list_entry_hashes(export_path)[: len(stored_hashes)] == stored_hashes
-    assert verify_ledger(load_lines(export_path)).rules_version == MIN_RULES_VERSION
+    assert verify_ledger(load_lines(export_path)).rules_version >= MIN_RULES_VERSION
