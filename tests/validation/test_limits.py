@@ -83,7 +83,7 @@ def test_limits_follow_the_learning_rate(chain):
 def test_unusable_reference_turn_leaves_the_previous_record(chain, caplog, rate, expected_message):
     recipe, previous = replace(chain.recipe, learning_rate=rate), Steering(limits_json="{}")
     arguments = chain.runner, chain.secret_data, recipe, chain.limits, previous, chain.metric
-    result = measure_steering(*arguments, chain.versions, 12, np.random.default_rng(0), False)
+    result = measure_steering(*arguments, chain.head, 12, np.random.default_rng(0), False)
     assert result == (replace(previous, version=12), None)
     assert expected_message in caplog.text
 

@@ -92,8 +92,8 @@ def test_version_that_raises_on_one_example_is_steered(chain):
     runner, versions = create_worker(chain).runner, chain.versions[-2:]
 
     def measure_record(dataset):
-        arguments = runner, dataset, chain.recipe, chain.limits, Steering(), chain.metric, versions
-        return measure_steering(*arguments, 12, np.random.default_rng(0), has_metric=False)
+        arguments = runner, dataset, chain.recipe, chain.limits, Steering(), chain.metric
+        return measure_steering(*arguments, chain.head, 12, np.random.default_rng(0), False)
 
     with pytest.raises(ValueError, match="not positive"):
         measure_record(chain.secret_data)

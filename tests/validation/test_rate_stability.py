@@ -37,7 +37,7 @@ def measure_record(rate, previous, has_metric=True, **options):
         chain.limits,
         previous,
         chain.metric,
-        chain.versions,
+        chain.versions[-1],
         8,
         np.random.default_rng(0),
         has_metric,
@@ -45,14 +45,8 @@ def measure_record(rate, previous, has_metric=True, **options):
     )
 
 
-@pytest.mark.parametrize(
-    ("rate", "proposed_factor", "expected"), [(0.3, 2, 2), (4, 2, 1), (8, 1, 1 / 2)]
-)
-def test_rate_at_which_a_long_turn_diverges_is_not_published(
-    monkeypatch, rate, proposed_factor, expected
-):
-    monkeypatch.setattr(steering, "steer_recipe", lambda *_, **__: (proposed_factor, None))
-    assert measure_record(rate, Steering(version=4))[0].rate_factor == expected
+def test_periodic_refresh_keeps_the_rate():
+    assert measure_record(0.3, Steering(version=4))[0].rate_factor == 1
 
 
 @pytest.mark.parametrize(

@@ -118,7 +118,7 @@ class _Trial:
             chain.limits,
             Steering(version=chain.head_version - 1),
             chain.metric,
-            chain.versions,
+            chain.versions[-1],
             chain.head_version,
             self._generator,
             has_metric=False,

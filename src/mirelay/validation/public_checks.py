@@ -92,11 +92,21 @@ def compute_buffer_changes(parent: Weights, child: Weights) -> dict[str, float]:
     }
 
 
+def compute_clip_factor(limits: GateLimits, norm: float) -> float:
+    """Return the factor by which a client multiplies its encoded delta, which has `norm`."""
+    return (1 - ROUNDING_TOLERANCE) * limits.max_norm / norm if norm > limits.max_norm else 1.0
+
+
 def shrink_child(limits: GateLimits, parent: Weights, child: Weights, delta: Delta) -> Weights:
-    """Scale a delta above `max_norm`, and clip the buffers. Later turns apply their remainder."""
+    """Scale a delta above `max_norm` so that it can be encoded again, and clip the buffers."""
     factor = _CODEC_MARGIN * limits.max_norm / delta.norm if delta.norm > limits.max_norm else 1.0
-    result, buffers = interpolate_weights(parent, child, factor), {}
-    for name, buffer in result.buffers.items():
+    return clip_buffers(limits, parent, interpolate_weights(parent, child, factor))
+
+
+def clip_buffers(limits: GateLimits, parent: Weights, child: Weights) -> Weights:
+    """The result shares the parameters of `child`. Later turns apply the remainder."""
+    buffers = {}
+    for name, buffer in child.buffers.items():
         center, radius = _compress_range(parent.buffers[name]), limits.get_buffer_limit(name)
         bounds = center - _CODEC_MARGIN * radius, center + _CODEC_MARGIN * radius
         if buffer.dtype.kind == "f":
@@ -104,7 +114,7 @@ def shrink_child(limits: GateLimits, parent: Weights, child: Weights, delta: Del
         else:
             clipped = np.clip(buffer, np.ceil(bounds[0]), np.floor(bounds[1]))
         buffers[name] = np.array(clipped if radius else parent.buffers[name], buffer.dtype)
-    return dataclasses.replace(result, buffers=buffers)
+    return dataclasses.replace(child, buffers=buffers)
 
 
 def interpolate_weights(parent: Weights, child: Weights, share: float) -> Weights:

@@ -20,8 +20,9 @@ from mirelay.weights.model_weights import FloatArray, Weights
 
 GRADIENT_INTERVAL = 8
 ANCHOR_VERSION_COUNT = 24
+MAX_GRADIENT_EXAMPLE_COUNT = 65_536
 
-_BASE_EXAMPLE_COUNT, _EXAMPLES_PER_VERSION = 4096, 16
+_BASE_EXAMPLE_COUNT, _EXAMPLES_PER_VERSION = 4096, 64
 _BIAS_PENALTY = 0.5  # Keeps the bias of a class without secret examples finite.
 _MAX_ITERATION_COUNT = 20
 _MAX_LOGIT_COUNT = 1 << 23
@@ -45,15 +46,13 @@ class SecretGradient(NamedTuple):
 
 def count_gradient_examples(secret_data: Dataset, version: int, min_count: int = 0) -> int:
     """A later turn has a smaller benefit, so measuring it needs more examples."""
-    return min(
-        len(secret_data), max(_BASE_EXAMPLE_COUNT, _EXAMPLES_PER_VERSION * version, min_count)
-    )
+    count = max(_BASE_EXAMPLE_COUNT, _EXAMPLES_PER_VERSION * version, min_count)
+    return min(len(secret_data), count, MAX_GRADIENT_EXAMPLE_COUNT)
 
 
-def compute_gradient_interval(secret_data: Dataset, version: int, min_count: int = 0) -> int:
-    """Return the number of versions between two gradients, which bounds the cost per version."""
-    count = max(count_gradient_examples(secret_data, version, min_count), _BASE_EXAMPLE_COUNT)
-    return min(GRADIENT_INTERVAL * count // _BASE_EXAMPLE_COUNT, max((version + 1) // 2, 2))
+def compute_gradient_interval(version: int) -> int:
+    """Return the number of versions after `version` that its gradient serves."""
+    return min(max(GRADIENT_INTERVAL, version // GRADIENT_INTERVAL), max(version, 2))
 
 
 def count_anchor_versions(version: int) -> int:
@@ -70,7 +69,7 @@ def compute_secret_gradient(
     *,
     example_count: int | None = None,
 ) -> SecretGradient:
-    """`anchor` is the mean of the last `count_anchor_versions` versions."""
+    """`anchor` is the export at `version`."""
     example_count = example_count or count_gradient_examples(secret_data, version)
     indices = generator.permutation(len(secret_data))[:example_count]
     try:

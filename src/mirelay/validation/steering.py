@@ -1,25 +1,27 @@
-"""Measures the next learning rate, metric and public limits of a chain."""
+"""The periodic refresh of a chain's metric and public limits."""
 
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 
 import numpy as np
 from msgspec.structs import replace
 
 from mirelay.protocol.steering import MAX_METRIC_BYTES, Steering
-from mirelay.protocol.types import to_micros
 from mirelay.tasks.metric.blob import encode_metric
+from mirelay.tasks.metric.measurement import measure_metric
 from mirelay.tasks.metric.metric import Metric
 from mirelay.tasks.task import Dataset, TaskError
 from mirelay.tasks.training.recipe import RecipeSettings
 from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.calibration import CalibrationError
 from mirelay.validation.public_limits import GateLimits, encode_limits
-from mirelay.validation.rate_stability import MAX_STABLE_RATE, is_rate_unstable
-from mirelay.validation.rate_steering import steer_recipe
+from mirelay.validation.rate_stability import is_rate_unstable
+from mirelay.validation.rate_steering import METRIC_EXAMPLE_COUNT
 from mirelay.validation.references import measure_limits
 from mirelay.validation.turn_settings import scale_learning_rate
 from mirelay.weights.model_weights import Weights
+
+_METRIC_VERSIONS = [4**exponent for exponent in range(1, 16)]
 
 _logger = logging.getLogger(__name__)
 
@@ -31,7 +33,7 @@ def measure_steering(
     limits: GateLimits,
     previous: Steering,
     metric: Metric,
-    versions: Sequence[Weights],
+    head: Weights,
     version: int,
     generator: np.random.Generator,
     has_metric: bool,
@@ -43,37 +45,20 @@ def measure_steering(
 ) -> tuple[Steering, Metric | None]:
     """Return the record without its metric blob, and a new metric if one is due.
 
-    `recipe` has the operator's rate. `versions` are consecutive, and end with `version`.
-    With `has_failed_turns`, the rate does not rise, and the versions before the last are ignored.
+    `recipe` has the operator's rate. With `has_failed_turns`, a rate that diverges is halved.
     """
-    head, steering = versions[-1], replace(previous, version=version)
-    lower_factor = previous.clip_rate_factor(0)
-
-    def compute_rate(record: Steering) -> float:
-        return record.rate_factor * (recipe.learning_rate or 0) * recipe.is_preconditioned
-
-    def is_unstable(record: Steering, trial_metric: Metric) -> bool:
-        trial = scale_learning_rate(recipe, record.rate_factor)
-        arguments = runner, trial, trial_metric, head, version, secret_data, generator
-        return is_rate_unstable(*arguments, limits.max_step_count, on_step)
-
+    steering, new_metric = replace(previous, version=version), None
     try:
         if has_failed_turns and recipe.is_preconditioned:
+            trial = scale_learning_rate(recipe, previous.rate_factor)
+            arguments = runner, trial, metric, head, version, secret_data, generator
             # Cheaters can fail on purpose, so a moderate rate falls only if the trial fails too.
-            is_high = previous.rate_factor > 1 or compute_rate(previous) > MAX_STABLE_RATE
-            if (is_high and previous.version == version) or is_unstable(previous, metric):
-                steering = replace(steering, rate_factor_micros=lower_factor)
-        rate_factor, new_metric = steer_recipe(
-            runner,
-            recipe,
-            secret_data,
-            [head] if has_failed_turns else versions,
-            version=version,
-            previous_version=previous.version,
-            rate_factor=steering.rate_factor,
-            has_metric=has_metric,
-            generator=generator,
-        )
+            is_high = previous.rate_factor > 1 and previous.version == version
+            if is_high or is_rate_unstable(*arguments, limits.max_step_count, on_step):
+                steering = replace(steering, rate_factor_micros=previous.clip_rate_factor(0))
+        if not has_metric or any(previous.version < item <= version for item in _METRIC_VERSIONS):
+            indices = generator.permutation(len(secret_data))[:METRIC_EXAMPLE_COUNT]
+            new_metric = measure_metric(runner, head, secret_data, indices, recipe.metric)
         if new_metric and (size_bytes := len(encode_metric(new_metric))) > max_metric_bytes:
             message = (
                 f"a new metric has {size_bytes} bytes, and replicas accept {max_metric_bytes}; "
@@ -83,17 +68,9 @@ def measure_steering(
                 raise CalibrationError(message)
             _logger.warning("Version %d keeps the previous metric: %s", version, message)
             new_metric = None
-        factor = previous.clip_rate_factor(to_micros(rate_factor))
-        result = replace(steering, rate_factor_micros=factor)
-        needs_trial = not has_failed_turns and compute_rate(result) > MAX_STABLE_RATE
-        if needs_trial and is_unstable(result, new_metric or metric):
-            factor = previous.rate_factor_micros if factor > previous.rate_factor_micros else 0
-            result = replace(result, rate_factor_micros=previous.clip_rate_factor(factor))
-        if result.rate_factor < steering.rate_factor:
-            steering = result  # `adapt_limits` follows it, even if the next measurement fails.
         limits = measure_limits(
             runner,
-            scale_learning_rate(recipe, result.rate_factor),
+            scale_learning_rate(recipe, steering.rate_factor),
             new_metric or metric,
             head,
             version,
@@ -109,4 +86,4 @@ def measure_steering(
             raise
         _logger.warning("Version %d keeps the previous metric and limits: %s", version, error)
         return steering, None
-    return replace(result, limits_json=encode_limits(limits)), new_metric
+    return replace(steering, limits_json=encode_limits(limits)), new_metric

@@ -43,9 +43,9 @@ class GradientCache:
         self, worker: Worker, version: int, interval_count: int = _MAX_INTERVAL_COUNT
     ) -> SecretGradient | None:
         """Return the newest gradient for a child of `version`, without waiting for one."""
-        interval = compute_gradient_interval(worker.secret_data, version, self._min_count)
         for entry in sorted(self._entries, key=lambda item: item.version)[::-1]:
             if entry.secret_data_hash == worker.secret_data_hash and entry.version <= version:
+                interval = compute_gradient_interval(entry.version)
                 count = min(interval_count * interval, version - entry.version + 1)
                 lineage = await self._reader.list_lineage(version, count)
                 if any(record.version == entry.version for record in lineage):

@@ -1,4 +1,4 @@
-"""Measures the next learning rate, metric and public limits, in a thread that no gate waits for."""
+"""Refreshes the metric and the public limits, in a thread that no gate waits for."""
 
 import asyncio
 import time
@@ -10,7 +10,7 @@ from mirelay.client.transfers import upload_segment
 from mirelay.protocol.api import NO_TURN_ID, Job
 from mirelay.protocol.commands import ReportSteering
 from mirelay.protocol.signing import SigningKey
-from mirelay.protocol.steering import MAX_METRIC_BYTES, STEERING_INTERVAL
+from mirelay.protocol.steering import MAX_METRIC_BYTES
 from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.protocol.types import BlobReference
 from mirelay.tasks.metric.blob import encode_metric
@@ -43,13 +43,9 @@ class SteeringRunner:
         terms, version = await self._terms.fetch_terms(job), job.turn.parent_version
         if not (has_failed_turns := job.turn.version is None):
             version += 1
-        count = 1 if has_failed_turns else STEERING_INTERVAL + 1
-        lineage = await self._reader.list_lineage(version, count)
+        (record,) = await self._reader.list_lineage(version, 1)
+        _, head = await self._reader.get_weights(record.version, record.weights_hash)
         labels = (job.steering_revision,) if has_failed_turns else ()  # A repetition draws anew.
-        versions = [
-            (await self._reader.get_weights(record.version, record.weights_hash)).weights
-            for record in lineage[:1] + lineage[1:][-1:]  # Those between are not read.
-        ]
         runner = self.worker.runner
         recipe, _ = load_turn_settings(runner.task, terms.record)
         _, limits = terms.load_settings(runner.task, version)
@@ -58,7 +54,7 @@ class SteeringRunner:
             run_without_raising_examples,
             runner,
             self.worker.secret_data,
-            versions,
+            [head],
             lambda dataset: measure_steering(
                 runner,
                 dataset,
@@ -66,9 +62,9 @@ class SteeringRunner:
                 limits,
                 terms.steering,
                 terms.metric,
-                versions,
+                head,
                 version,
-                self.worker.create_generator("steering", lineage[-1].weights_hash, *labels),
+                self.worker.create_generator("steering", record.weights_hash, *labels),
                 has_metric=terms.steering.metric is not None,
                 on_step=runner.start_step,
                 has_failed_turns=has_failed_turns,

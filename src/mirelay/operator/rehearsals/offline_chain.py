@@ -1,4 +1,4 @@
-"""A chain of versions without a network, steered, judged and paid by the network's own rules."""
+"""A chain of versions without a network, judged and paid by the network's own rules."""
 
 import copy
 import math
@@ -31,14 +31,13 @@ from mirelay.validation.recent_copies import COPY_VERSION_COUNT
 from mirelay.validation.scoring import measure_turn
 from mirelay.validation.secret_checks import SecretChecker
 from mirelay.validation.secret_gradient import (
-    ANCHOR_VERSION_COUNT,
     compute_gradient_interval,
     compute_secret_gradient,
-    count_anchor_versions,
 )
 from mirelay.validation.steering import measure_steering
 from mirelay.validation.turn_settings import scale_learning_rate
-from mirelay.weights.model_weights import FloatArray, Weights, average_weights
+from mirelay.weights.average import RunningAverage
+from mirelay.weights.model_weights import FloatArray, Weights
 from mirelay.weights.segment import SegmentError, encode_turn
 
 _MAX_SHRINK_COUNT = 4
@@ -76,7 +75,8 @@ class OfflineChain:
         """`version` is the number of `model.weights`."""
         self.runner, self.model, self.parameters = runner, model, parameters
         self.versions, self.head_version = [model.weights], version
-        self._kept_count = max(kept_version_count, parameters.pipeline_depth, ANCHOR_VERSION_COUNT)
+        self._kept_count = max(kept_version_count, parameters.pipeline_depth)
+        self._average = RunningAverage(model.weights.copy())
         self._secret_data, self._generator = secret_data, np.random.default_rng(seed)
         self._probe_generator, checker_generator = self._generator.spawn(2)
         self._checker = SecretChecker(runner, secret_data, checker_generator)
@@ -103,6 +103,11 @@ class OfflineChain:
     @property
     def limits(self) -> GateLimits:
         return adapt_limits(self._terms[0].limits, self.recipe, self.head_version)
+
+    @property
+    def export(self) -> Weights:
+        """The running average of all versions. Each new version updates it in place."""
+        return self._average.weights
 
     def train_child(
         self, dataset: Dataset, indices: Indices, step_budget: int, seed: int
@@ -152,6 +157,7 @@ class OfflineChain:
         delta = child.parameters - self.versions[-1].parameters
         self.versions = [*self.versions, child][-self._kept_count :]
         self.head_version, self._refusal_count = self.head_version + 1, 0
+        self._average.add_weights(child)
         self._samples.append(self._checker.copy_detector.sample_weights(child))
         self._history.add_version(self.head_version)
         self._history.add_sketch(self.head_version, self._history.create_sketch(self.metric, delta))
@@ -208,9 +214,7 @@ class OfflineChain:
 
     def _run_periodic_jobs(self) -> None:
         terms, version = self._terms, self.head_version
-        if version >= self._gradient_version + compute_gradient_interval(
-            self._secret_data, version
-        ):
+        if version >= self._gradient_version + compute_gradient_interval(self._gradient_version):
             self._refresh_gradient()
         if version >= terms[-1].steering.next_version:
             terms.append(self._measure_terms(terms[-1]))
@@ -219,10 +223,9 @@ class OfflineChain:
             terms.popleft()
 
     def _refresh_gradient(self) -> None:
-        anchor = average_weights(self.versions[-count_anchor_versions(self.head_version) :])
         self._gradient_version = self.head_version
         self.gradient = compute_secret_gradient(
-            self.runner, anchor, self._secret_data, self._generator, self.head_version
+            self.runner, self.export.copy(), self._secret_data, self._generator, self.head_version
         )
 
     def _measure_terms(self, previous: _Terms) -> _Terms:
@@ -233,7 +236,7 @@ class OfflineChain:
             previous.limits,
             previous.steering,
             previous.metric,
-            self.versions,
+            self.versions[-1],
             self.head_version,
             self._generator,
             has_metric=True,
