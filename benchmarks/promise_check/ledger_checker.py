@@ -332,7 +332,11 @@ class LedgerChecker:
             is_valid = turn.get("behavior") not in ("wrong_hash", *HARM_BEHAVIORS)
             is_valid &= turn.get("loss_rise", 0) <= _MAX_LOSS_RISE
             self._check("no invalid or harmful turn is accepted", is_valid, event)
-            expected_hash = turn["submission"]["weights_hash"]
+            expected_hash, report = turn["submission"]["weights_hash"], turn.get("report_gate", {})
+            if (percent := report.get("scale_percent", 100)) < 100:
+                expected_hash = report["weights_hash"]
+                self.coverage["scaled version"] += 1
+            self._check("2: the scale is signed", event.get("scale_percent", 100) == percent, event)
             self._public_hashes |= {blob["hash"] for blob in turn["submission"]["segments"]}
             turn["end_ms"] = entry["time_ms"] + turn["terms"]["window_ms"]
             turn |= {"accepted_index": entry["index"], "version": event["version"]}

@@ -170,8 +170,11 @@ class LedgerDriver:
         challenge = self.state.open_challenges.get(challenge_id)
         return self.hash_turn(challenge.turn_id if challenge else 0, challenge)
 
-    def report_gate(self, turn_id, decision=GateDecision.ACCEPT):
-        report = commands.ReportGate(turn_id, self.hash_turn(turn_id), GATE_FINDINGS[decision])
+    def report_gate(self, turn_id, decision=GateDecision.ACCEPT, scale_percent=100):
+        scaled_hash = f"{turn_id:061x}{scale_percent:03}" if scale_percent < 100 else None
+        report = commands.ReportGate(
+            turn_id, self.hash_turn(turn_id), GATE_FINDINGS[decision], scale_percent, scaled_hash
+        )
         return self.send(VALIDATORS[0], report)
 
     def report_audit(self, turn_id, score_micros=FULL_SCORE, example_count=1024):

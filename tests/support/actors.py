@@ -22,7 +22,8 @@ from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.protocol.tls_contexts import create_client_context
 from mirelay.storage.keys import load_key
 from mirelay.validation.undo import subtract_delta
-from mirelay.weights.segment import apply_segments, encode_turn
+from mirelay.weights.scaling import scale_child
+from mirelay.weights.segment import create_child, encode_turn
 from tests.support.findings import FULL_SCORE, GATE_FINDINGS, HARM
 from tests.support.waiting import TIMEOUT_S, wait_until
 
@@ -186,17 +187,21 @@ class ScriptedValidator(_Poller):
         if job := await self.client.poll_job(kinds=kinds):
             self._offered_jobs[job.job_id] = job
 
-    async def report_gate(self, turn_id, decision=GateDecision.ACCEPT):
+    async def report_gate(self, turn_id, decision=GateDecision.ACCEPT, scale_percent=100):
         """Check that the stored segments decode to the submitted hash, then report `decision`."""
         turn = (await self._wait_for_job(f"gate-{turn_id}")).turn
-        weights = (await self._synchronizer.get_weights(turn.parent_version)).copy()
+        parent = await self._synchronizer.get_weights(turn.parent_version)
         segments = await self._synchronizer.get_segments(
             turn.parent_version + 1, turn.submission.segments
         )
-        apply_segments(weights, segments, parent_hash=turn.parent_hash, turn_id=turn_id)
+        weights = create_child(parent, segments, parent_hash=turn.parent_hash, turn_id=turn_id)
         assert weights.compute_hash() == turn.submission.weights_hash
-        subject_hash = compute_subject_hash(turn)
-        await self.send_request(commands.ReportGate(turn_id, subject_hash, GATE_FINDINGS[decision]))
+        result = scale_percent, scale_child(parent, weights, scale_percent).compute_hash()
+        await self.send_request(
+            commands.ReportGate(
+                turn_id, compute_subject_hash(turn), GATE_FINDINGS[decision], *result
+            )
+        )
 
     async def report_audit(self, turn_id):
         subject_hash = compute_subject_hash((await self._wait_for_job(f"audit-{turn_id}")).turn)

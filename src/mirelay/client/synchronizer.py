@@ -188,6 +188,7 @@ class WeightsSynchronizer:
                 segments,
                 parent_hash=parent.weights_hash,
                 turn_id=record.turn_id or NO_TURN_ID,
+                scale_percent=record.scale_percent,
             )
         target = lineage[0]
         if base_index and (actual := await asyncio.to_thread(weights.compute_hash)) != (

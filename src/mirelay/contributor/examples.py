@@ -28,7 +28,7 @@ _VersionKey = tuple[Natural, str]  # With the weights hash, since a restored led
 
 
 class _Submission(Message, frozen=True):
-    version_key: _VersionKey  # Of the version that its acceptance creates.
+    version_key: _VersionKey  # Of the version that its acceptance creates, before scaling.
     packed_ids: memoryview
     is_used: bool = True
 
@@ -120,7 +120,11 @@ class UsedExamples:
             if record.inverted_version in own_versions:
                 revert = (await client.get_version_page(record.version)).revert
                 subtracted_percents[record.inverted_version] += revert.percent if revert else 0
-        used_keys = {key for key in lineage if subtracted_percents[key[0]] < 100}
+        used_keys = {
+            (item.version, item.submitted_hash or item.weights_hash)
+            for item in lineage.values()
+            if subtracted_percents[item.version] < 100
+        }
         updated = [
             item
             if item.version_key[0] < start

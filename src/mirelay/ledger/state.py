@@ -559,6 +559,7 @@ class LedgerState(Struct, kw_only=True):
         if (event.parent_version, event.version) != (self.head.version, self.head.version + 1):
             raise LedgerInvariantError(f"{event} is not the child of head {self.head.version}.")
         inverse, submission = event.inverse or None, None
+        scale_percent = event.scale_percent or 100
         if event.turn_id is not None:
             submission = self.turns[event.turn_id].submission
             self._deferral_ends_ms.pop(self.turns[event.turn_id].account_id, None)
@@ -569,6 +570,8 @@ class LedgerState(Struct, kw_only=True):
                 version=event.version,
                 accepted_ms=self.time_ms,
                 window_end_ms=event.window_end_ms,
+                scale_percent=scale_percent,
+                version_hash=event.weights_hash,
             )
             bisect.insort(self._release_times, (event.window_end_ms, event.turn_id))
         content = submission or inverse
@@ -581,6 +584,10 @@ class LedgerState(Struct, kw_only=True):
                 segments=content.segments if content else (),
                 restored_version=event.restored_version,
                 inverted_version=inverse.version if inverse else None,
+                scale_percent=scale_percent,
+                submitted_hash=submission.weights_hash
+                if submission and event.scale_percent
+                else None,
             )
         )
         self.public_blob_hashes.update((blob.hash, None) for blob in self.head.segments)

@@ -116,6 +116,9 @@ class ReportGate(_Request, frozen=True, tag="report_gate"):
     turn_id: Natural
     subject_hash: Hash  # See `compute_subject_hash`.
     finding: Reason | None = None  # The check that failed.
+    # The share of an accepted delta that the version has (docs/formats.md#scaled-deltas).
+    scale_percent: Annotated[int, Meta(ge=1, le=100)] = 100
+    weights_hash: Hash | None = None  # Of the scaled weights. Required if `scale_percent` < 100.
 
     @property
     def decision(self) -> GateDecision:

@@ -184,6 +184,7 @@ class VersionAccepted(ExplainedEvent, frozen=True, tag="version_accepted"):
     validator_index: int | None = None
     restored_version: int | None = None
     inverse: Inverse | UnsetType = UNSET
+    scale_percent: int | UnsetType = UNSET  # Only below 100. `weights_hash` is that of the result.
 
 
 class UndoRequested(Message, frozen=True, tag="undo_requested"):

@@ -105,6 +105,8 @@ def _describe_evidence(turn: Turn) -> Iterator[str]:
         yield f"Refused by validator {refusal.validator_index}: {finding}"
     if turn.version is not None:
         yield f"Accepted as version {turn.version} by validator {turn.gate_validator_index}."
+    if turn.scale_percent < 100:
+        yield f"The gate scaled the change to {turn.scale_percent}%, which costs no deposit."
     if (audit := turn.audit) is not None and audit.score_micros is not None:
         score = audit.score_micros / MICROS_PER_UNIT
         yield f"Scored {score:.2g} by validator {audit.validator_index}, which sets the reward."

@@ -135,6 +135,8 @@ class Turn(Message, frozen=True):
     steering_revision: int = 0  # At assignment.
     # Since rules version 5: a challenge has caused reference turns, and its bond returns.
     has_waived_bond: bool | UnsetType = UNSET
+    scale_percent: int = 100  # The share of the submitted delta that `version` has.
+    version_hash: str | None = None  # The submission's `weights_hash`, unless it was scaled.
 
     @property
     def reward(self) -> int | None:
@@ -163,6 +165,8 @@ class Version(Message, frozen=True):
     segments: tuple[BlobReference, ...] = ()
     restored_version: int | None = None  # Never itself a restore.
     inverted_version: int | None = None  # The segments subtract its delta.
+    scale_percent: int = 100  # Applies to the delta that the segments decode to.
+    submitted_hash: str | None = None  # Of the unscaled weights, if `scale_percent` is below 100.
 
     @property
     def source_version(self) -> int:

@@ -16,6 +16,9 @@ _OPEN_TURN_SUMMARIES = {
 def summarize_turn(turn: Turn) -> tuple[str, str]:
     """Return the summary and the advice."""
     if (settlement := turn.settlement) is None:
+        if turn.scale_percent < 100:
+            summary = f"Your training was scaled to {turn.scale_percent}%, and added to the model."
+            return summary, _NO_ACTION
         if turn.state in _OPEN_TURN_SUMMARIES:
             return _OPEN_TURN_SUMMARIES[turn.state]
         cause, advice = _explain_failure(turn)

@@ -82,6 +82,7 @@ class BehaviorSummary(msgspec.Struct, frozen=True):
     expected_turn_count: float  # If each turn went to a ticket drawn uniformly.
     submission_count: int
     refusal_count: int
+    scaled_count: int  # Accepted by the gate with a `scale_percent` below 100.
     outcomes: dict[str, int]
     reason_codes: dict[str, int]
     challenge_outcomes: dict[str, int]
@@ -299,6 +300,9 @@ def _summarize_behaviors(progress: RunProgress) -> dict[str, BehaviorSummary]:
             expected_turn_count=progress.expected_turn_counts.get(behavior, 0.0),
             submission_count=sum(turn.submitted_s is not None for turn in selected),
             refusal_count=sum(turn.is_refused for turn in selected),
+            scaled_count=sum(
+                bool(turn.acceptance and turn.acceptance.scale_percent) for turn in selected
+            ),
             outcomes=dict(Counter(item.outcome.value for item in settlements)),
             reason_codes=dict(Counter(item.reason_code for item in settlements)),
             challenge_outcomes=dict(Counter(item.outcome for item in challenges)),

@@ -88,9 +88,9 @@ class Auditor:
         if turn.rules_version < 5:
             return report
         report = replace(report, size_percent=measurement.compute_size_percent())
-        if turn.submission is None:
+        if turn.version_hash is None:
             return report
-        encrypted_signature = signature.encrypt_signature(turn.submission.weights_hash)
+        encrypted_signature = signature.encrypt_signature(turn.version_hash)
         return replace(report, delta_signature=encrypted_signature)
 
     async def _fetch_signatures(self, versions: list[int]) -> dict[str, str]:

@@ -95,7 +95,7 @@ class JobRunner:
         _, parent = await self._reader.get_weights(turn.parent_version, turn.parent_hash)
         _, child = await self._reader.get_weights(
             _require_field(turn.version, "version"),
-            _require_field(turn.submission, "submission").weights_hash,
+            _require_field(turn.version_hash, "version_hash"),
         )
         _, limits = terms.load_settings(worker.runner.task, turn.parent_version)
         await worker.run_function(worker.select_backend, parent, limits)
@@ -131,7 +131,7 @@ class JobRunner:
         else:
             result = await self._test_loss(job, terms, limits, (parent, child))
         # Either verdict costs one party credits.
-        child_hash = _require_field(turn.submission, "submission").weights_hash
+        child_hash = _require_field(turn.version_hash, "version_hash")
         for version, cached in (
             (turn.parent_version, HashedWeights(turn.parent_hash, parent)),
             (_require_field(turn.version, "version"), HashedWeights(child_hash, child)),

@@ -20,6 +20,7 @@ from mirelay.weights.model_weights import Array, Weights, get_little_endian_byte
 from mirelay.weights.parallel import map_in_threads
 from mirelay.weights.quantizer import NonFiniteResidualError
 from mirelay.weights.rate_control import quantize_chunks
+from mirelay.weights.scaling import scale_buffers, scale_values
 
 SEGMENT_MAGIC = b"MSEG"
 SEGMENT_FORMAT_VERSION = 2
@@ -137,23 +138,36 @@ def encode_turn(
 
 
 def apply_segments(
-    weights: Weights, segments: Iterable[bytes], *, parent_hash: str, turn_id: int
+    weights: Weights,
+    segments: Iterable[bytes],
+    *,
+    parent_hash: str,
+    turn_id: int,
+    scale_percent: int = 100,
 ) -> None:
     """Apply the untrusted segments of one turn to `weights` in place, from segment index 0.
 
     After a SegmentError `weights` is partly updated and must be discarded.
     """
     header = _Header.create_first(weights.manifest, parent_hash, turn_id)
-    _apply_segments(weights, weights, list_chunks(weights.manifest), list(segments), header)
+    chunks = list_chunks(weights.manifest)
+    _apply_segments(weights, weights, chunks, list(segments), header, scale_percent)
 
 
 def create_child(
-    parent: Weights, segments: Iterable[bytes], *, parent_hash: str, turn_id: int
+    parent: Weights,
+    segments: Iterable[bytes],
+    *,
+    parent_hash: str,
+    turn_id: int,
+    scale_percent: int = 100,
 ) -> Weights:
     """Like `apply_segments` on a copy of `parent`, with one pass over memory instead of two."""
     header = _Header.create_first(parent.manifest, parent_hash, turn_id)
     child = parent.allocate_child()
-    _apply_segments(parent, child, list_chunks(parent.manifest), list(segments), header)
+    _apply_segments(
+        parent, child, list_chunks(parent.manifest), list(segments), header, scale_percent
+    )
     return child
 
 
@@ -163,8 +177,11 @@ def _apply_segments(
     chunks: Sequence[Chunk],
     segments: Sequence[bytes],
     header: _Header,
+    scale_percent: int = 100,
 ) -> None:
     """Apply all segments to each chunk while it is in the cache. `header` is that of the first."""
+    is_scaled = scale_percent != 100
+    parent_buffers = {name: np.array(item) for name, item in source.buffers.items() if is_scaled}
     payload_lists = {}
     for index, segment in enumerate(segments):
         if index:
@@ -179,6 +196,7 @@ def _apply_segments(
         chunk = chunks[index]
         result = target.parameters[chunk.span]
         values = result if source is target else source.parameters[chunk.span]
+        parent_values = values.copy() if is_scaled and source is target else values
         for segment_index, payloads in payload_lists.items():
             try:
                 apply_chunk(chunk, payloads[index], values, result)
@@ -187,8 +205,12 @@ def _apply_segments(
             values = result
         if values is not result:
             result[...] = values
+        if is_scaled:
+            scale_values(parent_values, result, scale_percent)
 
     map_in_threads(apply_payloads, range(len(chunks)), len(target.parameters))
+    if is_scaled:
+        scale_buffers(parent_buffers, target.buffers, scale_percent)
 
 
 def _apply_buffers(weights: Weights, segment: memoryview, header: _Header) -> memoryview:

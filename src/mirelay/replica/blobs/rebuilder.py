@@ -151,7 +151,14 @@ class VersionRebuilder:
                         (blob.hash, downloads.paths.get(blob.hash, self._blobs.get_path(blob.hash)))
                         for blob in item.segments
                     ]
-                    turns.append(TurnFiles(item.turn_id or NO_TURN_ID, base.weights_hash, segments))
+                    turns.append(
+                        TurnFiles(
+                            item.turn_id or NO_TURN_ID,
+                            base.weights_hash,
+                            segments,
+                            item.scale_percent,
+                        )
+                    )
                 is_stored = self.checkpoints.get_path(item.weights_hash) is not None
                 if is_kept_checkpoint(state, item) and not is_stored:
                     path = await self._save_weights(state, item, self.checkpoints, path, turns)

@@ -38,6 +38,7 @@ class TurnFiles(NamedTuple):
     turn_id: int
     parent_hash: str
     segments: Sequence[tuple[str, Path]]  # The hash and the path of each.
+    scale_percent: int = 100
 
 
 def verify_snapshot(path: Path, weights_hash: str) -> bool:
@@ -51,7 +52,13 @@ def replay_turns(
     weights = load_weights(base_path)
     for turn in turns:
         segments = (_read_segment(*segment) for segment in turn.segments)
-        apply_segments(weights, segments, parent_hash=turn.parent_hash, turn_id=turn.turn_id)
+        apply_segments(
+            weights,
+            segments,
+            parent_hash=turn.parent_hash,
+            turn_id=turn.turn_id,
+            scale_percent=turn.scale_percent,
+        )
     write_snapshot(output_path, weights, weights_hash)
 
 

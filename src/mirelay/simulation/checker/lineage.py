@@ -26,7 +26,16 @@ def check_single_child(ledger: LedgerView, history: History) -> Iterator[str]:
 
 
 def check_fencing(ledger: LedgerView, history: History) -> Iterator[str]:
-    """A version is the one submission of a turn that is open and submitted on its parent."""
+    """A version is the one submission of a turn that is open and submitted on its parent.
+
+    A scaled version has the scale and the hash that a validator signed for that turn.
+    """
+    scaled_hashes = {
+        (index, item["turn_id"], item["scale_percent"]): item.get("weights_hash")
+        for index, _, item in ledger.iterate_applied_requests()
+        if item["type"] == "report_gate" and item.get("scale_percent", 100) < 100
+    }
+    scales = {(index, turn_id): percent for index, turn_id, percent in scaled_hashes}
     for accepted in ledger.get_events("version_accepted"):
         turn_id = accepted["turn_id"]
         if turn_id is None:
@@ -36,6 +45,11 @@ def check_fencing(ledger: LedgerView, history: History) -> Iterator[str]:
         if parents != [accepted["parent_version"]]:
             yield f"{label}, which submitted on parents {parents}"
         hashes = [e["weights_hash"] for e in ledger.get_turn_events("turn_submitted", turn_id)]
+        percent = accepted.fields.get("scale_percent")
+        if percent != (signed_percent := scales.get((accepted.index, turn_id))):
+            yield f"{label}, with scale_percent={percent}, but a validator signed {signed_percent}"
+        elif percent is not None:
+            hashes = [scaled_hashes[accepted.index, turn_id, percent]] * len(hashes)
         if hashes != [accepted["weights_hash"]]:
             yield f"{label}, which submitted the hashes {hashes}"
         closings = ledger.get_turn_events("turn_closed", turn_id)

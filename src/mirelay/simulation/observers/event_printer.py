@@ -130,13 +130,13 @@ def _describe_baseline(summary: BaselineSummary) -> str:
 
 
 def print_summary(console: Console, report: Report) -> None:
-    table = Table("Behavior", "Turns", "Refused", "Outcomes", "Net credits")
+    table = Table("Behavior", "Turns", "Refused", "Scaled", "Outcomes", "Net credits")
     for behavior, summary in report.behaviors.items():
         counts = summary.outcomes | {
             f"challenges {outcome}": count for outcome, count in summary.challenge_outcomes.items()
         }
         outcomes = ", ".join(f"{count} {outcome}" for outcome, count in counts.items())
-        turn_counts = str(summary.turn_count), str(summary.refusal_count)
+        turn_counts = map(str, (summary.turn_count, summary.refusal_count, summary.scaled_count))
         table.add_row(Text(behavior), *turn_counts, outcomes, f"{summary.net_credits:+}")
     console.print(table)
     books, collections = report.books, report.collections
