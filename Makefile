@@ -8,7 +8,7 @@ CUDA ?= $(shell nvidia-smi --list-gpus >/dev/null 2>&1 && echo 1 || echo 0)
 CPU_TORCH := $(shell grep '^torch==' constraints.txt)+cpu
 CPU_TORCH_INDEX ?= https://download.pytorch.org/whl/cpu
 
-.PHONY: install demo test test-benchmarks test-timm test-lower-bounds lint
+.PHONY: install demo test test-slow test-benchmarks test-timm test-lower-bounds lint
 
 install: $(INSTALLED)
 
@@ -30,7 +30,11 @@ demo: $(INSTALLED)
 # Tests often wait for child processes, so four workers also suit a machine with two cores.
 WORKER_COUNT ?= 4
 test: $(INSTALLED)
-	$(BIN)/pytest --numprocesses $(WORKER_COUNT) --dist worksteal --ignore tests/smoke
+	$(BIN)/pytest --numprocesses $(WORKER_COUNT) --dist worksteal --ignore tests/smoke -m 'not slow'
+
+# Training runs, and long tests with several processes.
+test-slow: $(INSTALLED)
+	$(BIN)/pytest --numprocesses $(WORKER_COUNT) --dist worksteal --ignore tests/smoke -m slow
 
 # A small version of every scenario and documented benchmark. Each worker needs about two cores.
 test-benchmarks: $(INSTALLED)

@@ -51,6 +51,7 @@ async def read_from_lagging_minority(mock, directory, index):
         mock.interceptors = {}
 
 
+@pytest.mark.slow
 async def test_unstored_index_makes_other_clients_require_a_majority(mock, tmp_path):
     async with advance_index_in_turn(mock, FullCheckpointFile(tmp_path, "accept")):
         with pytest.raises(NetworkUnavailableError, match="need a majority"):

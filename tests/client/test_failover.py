@@ -48,6 +48,7 @@ async def test_write_leaves_a_paused_leader_once_a_probe_finds_another(
     assert [request.replica_id for request in mock.list_requests("/requests")] == [0, 1]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_leader_reachable_again", [False, True])
 async def test_write_leaves_a_silent_follower_that_forwarded(
     mock, client, without_silence_timeout, is_leader_reachable_again

@@ -34,6 +34,7 @@ def truncate_bodies(mock, byte_count):
     return send_prefix
 
 
+@pytest.mark.slow
 async def test_download_leaves_each_replica_that_becomes_slow(mock, client, tmp_path):
     client.retry_policy.record_presence_reply(REPLY)
     for index, fast_id in enumerate([0, 1, 2, 0]):

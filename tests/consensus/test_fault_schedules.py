@@ -3,6 +3,7 @@ import pytest
 from tests.consensus.simulator import run_seed
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("schedule", "statistic"),
     [

@@ -6,6 +6,8 @@ from mirelay.consensus.node import RaftNode
 from tests.consensus.mutants import MUTANTS
 from tests.consensus.simulator import run_seed
 
+pytestmark = pytest.mark.slow
+
 
 def test_random_fault_schedules_are_safe_and_end_with_progress():
     totals = Counter()

@@ -16,6 +16,8 @@ from mirelay.protocol.node_config import Peer
 from mirelay.protocol.tls import NodeIdentity
 from tests.support.waiting import TIMEOUT_S
 
+pytestmark = pytest.mark.slow
+
 BYTES_PER_S = 50_000
 CONNECTION_COUNT = 2
 

@@ -14,6 +14,8 @@ from tests.contributor.network import run_in_background, run_network
 from tests.support.commands import run_mirelay_process
 from tests.support.waiting import wait_until
 
+pytestmark = pytest.mark.slow
+
 
 async def test_higher_deposit_stops_the_contributor_until_it_is_accepted(tmp_path):
     async with run_network(tmp_path, window_ms=60_000) as network:

@@ -80,6 +80,7 @@ async def test_each_call_follows_the_photo_directory(tmp_path, create_worker):
     assert await list_labels() == [0, 1, 1]
 
 
+@pytest.mark.slow
 async def test_file_replaced_just_before_the_turn_is_not_trained_on(network):
     options, removed_ids = network.create_options(), []
 
@@ -95,6 +96,7 @@ async def test_file_replaced_just_before_the_turn_is_not_trained_on(network):
     assert len(used_ids) > 0 and not np.isin(used_ids, removed_ids).any()
 
 
+@pytest.mark.slow
 async def test_file_that_changes_before_every_scan_costs_a_turn_one_load(network, monkeypatch):
     read_data_stamps, load_dataset = Trainer.read_data_stamps, Trainer.load_dataset
     scan_counter, calls = itertools.count(), []

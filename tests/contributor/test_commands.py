@@ -30,6 +30,7 @@ def run_mirelay(tmp_path, monkeypatch):
     return run
 
 
+@pytest.mark.slow
 async def test_contributor_joins_trains_exports_and_withdraws(network, run_mirelay, tmp_path):
     invite, data = encode_invite(network.operator.invite), network.create_options().data_path
     voucher = encode_voucher(network.operator.issue_voucher(BALANCE))

@@ -125,6 +125,7 @@ def run_on_terminal(arguments, answer):
         os.close(controller)
 
 
+@pytest.mark.slow
 async def test_turn_uses_only_the_directories_that_check_confirmed(tmp_path, monkeypatch):
     for name, value in {"preset": "micro", "depth": 1, "image_size": IMAGE_SIZE}.items():
         monkeypatch.setitem(TASK_OPTIONS, name, value)

@@ -58,6 +58,7 @@ async def test_own_files_count_as_available_disk_space(tmp_path, monkeypatch):
     assert resources.measure_available_disk_bytes(state) == 100
 
 
+@pytest.mark.slow
 async def test_assigned_turn_resumes_despite_a_low_estimate_of_memory(network, monkeypatch):
     state = await network.create_account()
     await network.operator.change_parameters(

@@ -153,6 +153,7 @@ def test_typographic_character_does_not_count(character):
             assert has_excluded_text(copy.join(words).encode())
 
 
+@pytest.mark.slow
 def test_many_excluded_records_stay_small(tmp_path):
     """F2152: each of them took 1 kB in the file, and 40 kB in a contributor."""
     count, length = 100_000, 220

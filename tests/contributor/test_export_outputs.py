@@ -64,6 +64,7 @@ async def test_export_to_a_pipe_without_a_reader_can_be_cancelled(network, tmp_p
         timer.cancel()
 
 
+@pytest.mark.slow
 async def test_export_to_a_stalled_reader_can_be_cancelled(network, tmp_path):
     os.mkfifo(pipe := tmp_path / "pipe")
     descriptor = os.open(pipe, os.O_RDONLY | os.O_NONBLOCK)

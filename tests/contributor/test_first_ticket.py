@@ -15,6 +15,8 @@ from tests.contributor.network import run_network
 from tests.contributor.scripted import ScriptedContributor
 from tests.support.contributor.commands import run_python
 
+pytestmark = pytest.mark.slow
+
 
 async def test_deposit_raised_after_its_announcement_needs_agreement(network):
     state = await network.create_account()

@@ -26,6 +26,8 @@ from tests.contributor.scripted import (
 from tests.support.commands import run_mirelay_process
 from tests.support.waiting import wait_until
 
+pytestmark = pytest.mark.slow
+
 
 class CrashError(Exception):
     pass

@@ -186,6 +186,7 @@ def test_terminal_is_asked_for_the_passphrase_twice(state, tmp_path, monkeypatch
     assert decode_backup(text, lambda: PASSPHRASE)[0].seed == state.load_key().seed
 
 
+@pytest.mark.slow
 async def test_restored_account_knows_its_used_examples(tmp_path):
     """F1750: otherwise it takes no turn."""
 
@@ -212,6 +213,7 @@ async def test_restored_account_knows_its_used_examples(tmp_path):
         await verify_contribution(await restore_account("new", "--new-data"))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("command", ["check", "contribute"])
 async def test_restored_account_refuses_an_outdated_record(tmp_path, command):
     """F1750: an earlier `check` with a current record does not end that."""
@@ -247,6 +249,7 @@ async def start_session(network, state):
         await session.verify_contribution(None)
 
 
+@pytest.mark.slow
 async def test_state_directory_from_an_earlier_backup_refuses_its_outdated_record(tmp_path):
     """F1943: the backups are from before and after the first turn."""
     async with run_network(tmp_path) as network:
@@ -261,6 +264,7 @@ async def test_state_directory_from_an_earlier_backup_refuses_its_outdated_recor
                 await start_session(network, directory)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_copy", [False, True])
 async def test_two_machines_with_other_data_share_an_account(tmp_path, is_copy):
     async with run_network(tmp_path) as network:
@@ -274,6 +278,7 @@ async def test_two_machines_with_other_data_share_an_account(tmp_path, is_copy):
             await network.contribute(directory, network.create_options(seed=seed))
 
 
+@pytest.mark.slow
 async def test_backup_from_after_a_restore_with_new_data_is_refused(tmp_path):
     async with run_network(tmp_path) as network:
         state, second = await network.create_account(), StateDirectory(tmp_path / "second")
@@ -284,6 +289,7 @@ async def test_backup_from_after_a_restore_with_new_data_is_refused(tmp_path):
             await start_session(network, backup)
 
 
+@pytest.mark.slow
 async def test_record_that_returns_after_the_start_is_refused(tmp_path):
     async with run_network(tmp_path) as network:
         state = await network.create_account()
@@ -297,6 +303,7 @@ async def test_record_that_returns_after_the_start_is_refused(tmp_path):
         assert len((await network.get_account(state)).turn_ids) == 2
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_ticket", [False, True])
 async def test_unconfirmed_start_repeats_its_comparison(network, monkeypatch, has_ticket):
     """F1943: the start's view lacks the old machine's turn, as that of a lagging replica does."""
@@ -315,6 +322,7 @@ async def test_unconfirmed_start_repeats_its_comparison(network, monkeypatch, ha
     assert (await network.get_account(state)).turn_ids == (1,)
 
 
+@pytest.mark.slow
 async def test_new_data_ends_without_a_reply_to_the_submission(network, monkeypatch):
     """F2227"""
     submit_request = NetworkClient.submit_request
@@ -331,6 +339,7 @@ async def test_new_data_ends_without_a_reply_to_the_submission(network, monkeypa
     assert not state.new_data_marker_path.exists()
 
 
+@pytest.mark.slow
 async def test_record_that_returns_during_a_turn_is_refused(network):
     """F1943: the turn is withdrawn at no cost, and the next start is refused too."""
 
@@ -348,6 +357,7 @@ async def test_record_that_returns_during_a_turn_is_refused(network):
         await start_session(network, state)
 
 
+@pytest.mark.slow
 @expect_failure("F1943: only the account's latest submission is compared")
 async def test_outdated_record_is_refused_after_a_turn_of_another_machine(tmp_path):
     async with run_network(tmp_path) as network:

@@ -35,6 +35,8 @@ from tests.contributor.scripted import (
 )
 from tests.support.waiting import wait_until
 
+pytestmark = pytest.mark.slow
+
 # The process is stopped during its download, so it need not import torch first.
 DOWNLOADING_PROGRAM = """
 import asyncio

@@ -203,6 +203,7 @@ async def test_unconfirmed_photo_is_offered_with_the_class_of_its_directory(work
     assert [item["label"] for item in session.create_page(Query("unlabelled"))["items"]] == ["dog"]
 
 
+@pytest.mark.slow
 async def test_excluded_conversation_covers_its_other_lengths(tmp_path):
     task = create_specification("chat", import_chat(tmp_path)[0].task._options)
     messages = ["Hi", "Private", "More", "Yes", "Thanks", "Welcome"]

@@ -21,6 +21,8 @@ from tests.contributor.scripted import (
 )
 from tests.support.commands import run_mirelay_process
 
+pytestmark = pytest.mark.slow
+
 
 class CrashError(Exception):
     pass

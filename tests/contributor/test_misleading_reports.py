@@ -33,6 +33,7 @@ async def test_refused_second_machine_reports_no_outage(network, age_ms, expecte
         assert expected in ContributorActivity(contributor).get_activity().headline
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("content", [b"", b'{"device_id": "\xff"}'])
 async def test_damaged_device_file_is_replaced(network, content):
     state = await network.create_account()

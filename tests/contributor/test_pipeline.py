@@ -28,6 +28,8 @@ from tests.contributor.scripted import (
 from tests.support.contributor.pipeline import run_contributor
 from tests.support.waiting import wait_until
 
+pytestmark = pytest.mark.slow
+
 
 async def finish_turn(contributor):
     contributor.can_submit.set()

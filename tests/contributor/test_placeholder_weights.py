@@ -46,6 +46,7 @@ async def test_check_practices_on_the_head(network, options):
     assert report.practice.has_passed and report.practice.shortest_turn_s > 0
 
 
+@pytest.mark.slow
 async def test_contributor_is_measured_before_its_turn(network, options):
     budgets = []
 

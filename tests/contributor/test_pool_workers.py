@@ -160,12 +160,14 @@ def run_stopped_load(directory, start_method, function_name):
     )
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("start_method", ["fork", "spawn"])
 def test_stopped_command_exits_after_a_signal_during_a_result(tmp_path, start_method):
     result = run_stopped_load(tmp_path, start_method, "signal_group_during_result")
     assert result.returncode == 128 + signal.SIGTERM
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("start_method", ["fork", "spawn"])
 def test_stopped_command_does_not_wait_for_an_executor(tmp_path, start_method):
     result = run_stopped_load(tmp_path, start_method, "signal_group_and_sleep")

@@ -114,6 +114,7 @@ def find_leaks(connections, secrets):
     }
 
 
+@pytest.mark.slow
 async def test_client_sends_nothing_of_the_photos(tmp_path, monkeypatch, sent_plaintext):
     monkeypatch.setitem(PRESETS, "test", Preset(32, 1, 1, IMAGE_SIZE, 4, 1e-3))
     monkeypatch.setattr("mirelay.contributor.check.link_probe._MAX_CHUNK_COUNT", 2)

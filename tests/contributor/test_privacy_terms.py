@@ -24,6 +24,8 @@ from tests.contributor.scripted import CrashingContributor, ScriptedContributor
 from tests.support.commands import run_mirelay
 from tests.support.contributor.key_backup import restore_with_new_data
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture
 def set_epsilon(monkeypatch):

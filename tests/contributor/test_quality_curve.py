@@ -1,9 +1,12 @@
 """The validators' published evaluations."""
 
+import pytest
+
 from tests.contributor.network import run_network
 from tests.support.waiting import wait_until
 
 
+@pytest.mark.slow
 async def test_curve_starts_at_version_0(tmp_path):
     async with run_network(tmp_path) as network:
         state = await network.create_account(balance=10_000)

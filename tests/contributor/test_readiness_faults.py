@@ -8,6 +8,7 @@ from tests.contributor.network import BALANCE
 from tests.contributor.scripted import ScriptedContributor
 
 
+@pytest.mark.slow
 async def test_turn_after_a_failed_probe_sends_a_full_segment(network, monkeypatch):
     byte_shares = []
 

@@ -18,6 +18,8 @@ from mirelay.protocol.commands import JoinQueue
 from mirelay.protocol.errors import ErrorCode, RequestError
 from tests.contributor.network import BALANCE, run_network
 
+pytestmark = pytest.mark.slow
+
 
 @contextmanager
 def lose_replies():

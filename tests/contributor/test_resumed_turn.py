@@ -15,6 +15,7 @@ from tests.contributor.selection_workspace import workspace as workspace
 from tests.tasks.photo_files import write_photos
 
 
+@pytest.mark.slow
 async def test_resumed_turn_reports_its_data_after_training(tmp_path, monkeypatch):
     async def run_turn(contributor, *_):
         contributor.core.reply, contributor.core.turn_machine = MagicMock(), MagicMock()

@@ -75,6 +75,7 @@ async def test_only_confirmed_labels_of_unchanged_photos_are_used(tmp_path):
     assert load_labels(tmp_path) == [1]
 
 
+@pytest.mark.slow
 async def test_excluded_conversation_stays_excluded_on_another_line(tmp_path):
     task = create_specification("chat", import_chat(tmp_path)[0].task._options)
     records = [create_conversation("Hi", reply) for reply in ("Public", "Private")]
@@ -190,6 +191,7 @@ async def test_excluded_conversation_has_its_current_line(tmp_path):
     assert list(list_keys(session, "excluded")) == ["a.jsonl:1"]
 
 
+@pytest.mark.slow
 async def test_page_marks_a_photo_once_a_turn_has_used_it(tmp_path, page):
     path = write_photos(tmp_path / "data/cat", [1, 2]) / "2.jpg"
     session = await start_session(tmp_path)

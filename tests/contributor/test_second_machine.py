@@ -18,6 +18,8 @@ from tests.contributor.scripted import HeldTraining, ScriptedContributor, wait_f
 from tests.support.commands import run_mirelay_process
 from tests.support.waiting import wait_until
 
+pytestmark = pytest.mark.slow
+
 
 async def test_second_machine_checks_its_data_during_a_turn_of_the_first(network, tmp_path):
     state, training = await network.create_account(), HeldTraining()

@@ -175,6 +175,7 @@ class Model:
             self.turn = allowed_seeds, b"".join(expected_ids)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(8))
 async def test_uploads_have_exactly_the_allowed_examples(workspace, seed):
     model = Model(workspace, seed)

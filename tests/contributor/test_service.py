@@ -44,6 +44,7 @@ async def service(network, systemctl_path):
     return Service(await network.create_account())
 
 
+@pytest.mark.slow
 async def test_service_announces_its_pay_and_continues_with_new_data(network, service):
     data_path = network.create_options(turn_count=1).data_path
     await service.run_command("install", data_path, "--allow-battery", "--threads", 1)
@@ -65,6 +66,7 @@ async def test_service_announces_its_pay_and_continues_with_new_data(network, se
     assert (log.count("Turn 1 earned"), log.count("waiting for you")) == (1, 1)
 
 
+@pytest.mark.slow
 async def test_service_takes_no_turn_outside_its_hours(network, service):
     hour = datetime.datetime.now().hour
     hours = f"{(hour + 3) % 24}-{(hour + 4) % 24}"
@@ -75,6 +77,7 @@ async def test_service_takes_no_turn_outside_its_hours(network, service):
     assert (await network.get_account(service.state)).turn_ids == ()
 
 
+@pytest.mark.slow
 async def test_failed_installation_changes_nothing(network, service, systemctl_path, tmp_path):
     data_path = network.create_options().data_path
     await service.run_command("install", data_path)

@@ -37,6 +37,7 @@ async def test_minimum_of_the_task_outranks_the_calibrated_steps(network, traine
     assert budget.required_step_count == budget.max_step_count == step_count
 
 
+@pytest.mark.slow
 async def test_minimum_far_above_the_calibrated_steps_passes_the_self_check(network, trainer):
     """F1741: an existing network whose turns are far shorter than the minimum keeps training."""
     terms = await fetch_terms(network.client)

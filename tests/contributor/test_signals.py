@@ -88,6 +88,7 @@ async def test_ctrl_z_suspends_only_when_allowed(tmp_path):
         assert os.WIFSTOPPED(status)
 
 
+@pytest.mark.slow
 async def test_closing_the_terminal_during_a_turn_withdraws_it_at_no_cost(network):
     state, (primary, secondary) = await network.create_account(), os.openpty()
     arguments = ["contribute", network.create_options().data_path, "--allow-battery"]

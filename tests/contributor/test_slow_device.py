@@ -2,10 +2,13 @@
 
 import dataclasses
 
+import pytest
+
 from mirelay.cli.activities import ContributorActivity
 from tests.contributor.scripted import ScriptedContributor
 
 
+@pytest.mark.slow
 async def test_device_that_cannot_meet_the_timeout_waits_until_it_can(network):
     state, turn_counts, headlines = await network.create_account(), [], []
 

@@ -57,6 +57,7 @@ async def test_own_limit_applies_to_a_ticket_that_has_a_higher_one(tmp_path):
         assert (await network.get_account(state)).turn_ids == ()
 
 
+@pytest.mark.slow
 async def test_contributor_waits_for_locked_credits_after_a_higher_deposit(tmp_path):
     class CountingContributor(ScriptedContributor):
         refusal_count = 0

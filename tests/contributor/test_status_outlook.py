@@ -15,6 +15,7 @@ from mirelay.protocol.pay import PayOutlook
 from tests.contributor.network import EXAMPLES_PER_TURN, run_network
 
 
+@pytest.mark.slow
 async def test_status_shows_the_position_the_wait_and_the_pay(tmp_path):
     async with run_network(tmp_path, has_validator=False) as network:
         state = await network.create_account()
@@ -66,6 +67,7 @@ def test_false_example_counts_do_not_change_the_forecast(false_count, false_turn
     assert forecast_pay(false_rewards + rewards, size, 100) == forecast_pay(rewards, size, 100)
 
 
+@pytest.mark.slow
 async def test_large_collection_is_spread_over_turns_that_predict_the_next_reward(tmp_path):
     async with run_network(tmp_path) as network:
         state = await network.create_account(balance=4000)

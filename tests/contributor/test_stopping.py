@@ -47,6 +47,7 @@ async def wait_for_settlement(network, contributor):
     return settlement.outcome, settlement.forfeited
 
 
+@pytest.mark.slow
 async def test_immediate_stop_submits_a_checked_and_uploaded_result(network):
     class InterruptedContributor(ScriptedContributor):
         async def submit_result(self, turn, result):
@@ -60,6 +61,7 @@ async def test_immediate_stop_submits_a_checked_and_uploaded_result(network):
         assert await wait_for_settlement(network, member) == (Outcome.PAID, 0)
 
 
+@pytest.mark.slow
 async def test_member_stops_after_the_self_check_and_the_submission(network):
     async with run_contributor(network, 0, OrderlyContributor) as member:
         await member.is_uploaded.wait()
@@ -92,6 +94,7 @@ async def test_second_cancellation_ends_the_wait_and_none_interrupts_the_cleanup
     assert (steps.get_nowait(), task.cancelled()) == ("finished", True)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("signal_delay_s", [0, 0.05])
 async def test_member_submits_if_the_stop_signal_fails_its_step(network, signal_delay_s):
     class SignalledContributor(OrderlyContributor):

@@ -11,6 +11,8 @@ from tests.contributor.regression_network import run_regression_network
 from tests.operator.regression_network import write_regression_specification
 from tests.support.contributor.commands import run_python
 
+pytestmark = pytest.mark.slow
+
 CONTRIBUTE_ARGUMENTS = ["contribute", "--once", "--allow-battery"]
 # The C library buffers its line until the exit.
 NATIVE_OUTPUT_SOURCE = """

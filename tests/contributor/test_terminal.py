@@ -103,6 +103,7 @@ def test_stop_signal_ends_a_process_whose_output_is_blocked(state, signal_name):
         assert process.wait(30) == -signal.SIGTERM
 
 
+@pytest.mark.slow
 async def test_stop_signal_ends_a_withdrawal_whose_output_is_blocked(network):
     state = await network.create_account()
     balance = (await network.get_account(state)).balance

@@ -23,6 +23,7 @@ BUDGET = TurnBudget(
 )
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("source", "is_refused"),
     [(BUFFER_SOURCE, True), (FROZEN_SOURCE, False)],

@@ -101,6 +101,7 @@ async def test_invalid_file_that_no_longer_changes_is_an_error(create_worker):
         await worker.load_trainer()
 
 
+@pytest.mark.slow
 async def test_contributor_takes_its_turn_after_a_partly_written_dataset(network, caplog):
     state, options = await network.create_account(), network.create_options()
     content = options.data_path.read_bytes()

@@ -27,6 +27,7 @@ def hide_majority(monkeypatch):
     monkeypatch.setattr(sessions.Session._create_client, "__defaults__", (2,))
 
 
+@pytest.mark.slow
 async def test_start_without_a_turn_requires_a_majority(network, monkeypatch):
     state = await network.create_account()
     assert not await verify_after_crash(state)

@@ -14,6 +14,7 @@ from tests.contributor.scripted import ScriptedContributor
 from tests.support.waiting import wait_until
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_complete", [False, True])
 async def test_upload_of_a_withdrawn_turn_is_never_served_and_is_deleted(tmp_path, is_complete):
     async def count_copies():

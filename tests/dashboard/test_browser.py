@@ -4,6 +4,7 @@ import asyncio
 import json
 import re
 
+import pytest
 from playwright.async_api import expect
 
 from mirelay.contributor.state import StateDirectory
@@ -39,6 +40,7 @@ async def replace_checkpoint_hash(route):
     await route.continue_(headers=headers)
 
 
+@pytest.mark.slow
 async def test_page_follows_the_chain_and_reports_its_own_staleness(network, page):
     leader_id = await network.cluster.wait_until_serving()
     viewed_id, other_id = (index for index in range(3) if index != leader_id)

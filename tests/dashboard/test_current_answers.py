@@ -6,6 +6,8 @@ from playwright.async_api import expect
 from mirelay.protocol.signing import SigningKey
 from tests.dashboard.pages import submit_search
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture
 def window_ms():

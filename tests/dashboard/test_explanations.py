@@ -16,6 +16,8 @@ from tests.dashboard.pages import check_page_width, check_rows, submit_search
 from tests.ledger.driver import LedgerDriver
 from tests.support.commands import run_mirelay_process
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture
 def window_ms():

@@ -77,6 +77,7 @@ async def check_class_list(page):
     await page.unroute_all(behavior="wait")
 
 
+@pytest.mark.slow
 async def test_pages_show_terms_pay_reverts_exclusions_and_queue_positions(page, network):
     follower_id = (await network.cluster.wait_until_serving() + 1) % 3
     contributor = await network.add_contributor()

@@ -1,10 +1,13 @@
 """The bar of a real contributor's turn, in Chromium."""
 
+import pytest
+
 from tests.contributor.network import run_in_background, run_network
 from tests.contributor.scripted import HeldTraining
 from tests.support.waiting import wait_until
 
 
+@pytest.mark.slow
 async def test_bar_follows_the_time_while_no_step_completes(page, tmp_path):
     async def read_bar_values():
         return await page.locator("progress").evaluate_all("bars => bars.map(bar => bar.value)")

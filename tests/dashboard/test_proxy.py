@@ -13,6 +13,7 @@ def replica_count():
     return 1
 
 
+@pytest.mark.slow
 async def test_pages_and_downloads_work_behind_the_documented_proxy(proxy_url, page, network):
     turn, requested_urls = await network.accept_turn(await network.add_contributor()), []
     page.on("request", lambda request: requested_urls.append(request.url))

@@ -87,6 +87,7 @@ async def test_deferred_account_is_shown_no_position(page, network):
     await check_rows(page, "position", {"Position": "deferred", "Wait": "unknown"})
 
 
+@pytest.mark.slow
 async def test_closed_network_advertises_no_reward(page, network):
     await page.goto(network.invite.urls[0])
     await expect(page.locator("#terms")).to_contain_text("Reward")
@@ -107,6 +108,7 @@ async def test_used_up_hourly_sponsorships_are_not_offered(page, network):
     await expect(page.locator("#join")).to_contain_text("sponsored deposits are used up. Join in")
 
 
+@pytest.mark.slow
 async def test_view_without_a_majority_is_not_live(page, network):
     await page.goto(network.invite.urls[0])
     await expect(page.locator("#freshness")).not_to_have_text("Loading")
@@ -125,6 +127,7 @@ async def test_empty_page_of_a_turn_list_does_not_deny_its_turns(page, network):
     await expect(page.locator("#turn-list")).to_have_text("Turns 1 in totalNo older turn.")
 
 
+@pytest.mark.slow
 async def test_focus_stays_in_the_section_of_a_link_that_disappears(page, network):
     contributor = await network.add_contributor()
     turn = await contributor.start_turn()

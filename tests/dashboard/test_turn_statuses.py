@@ -32,6 +32,7 @@ def report_readiness(member):
     )
 
 
+@pytest.mark.slow
 async def test_members_show_their_readiness_and_slots(page, network):
     members = [await network.add_contributor() for _ in range(3)]
     first_turn = await members[0].start_turn()

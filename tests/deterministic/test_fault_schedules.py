@@ -3,6 +3,7 @@ import pytest
 from tests.deterministic.simulator import run_seed
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("schedule", "event_name", "expected_count"),
     [

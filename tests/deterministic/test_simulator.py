@@ -17,6 +17,7 @@ from tests.deterministic.simulator import run_seed
 from tests.support.deterministic.simulator import FIRST_SEEDS, find_detecting_seed
 
 
+@pytest.mark.slow
 def test_random_fault_schedules_keep_every_promise():
     coverage = Counter()
     runs = [(seed, {}) for seed in range(132)]
@@ -65,6 +66,7 @@ def test_random_fault_schedules_keep_every_promise():
     assert [name for name in expected_names if coverage[name] < 3] == []
 
 
+@pytest.mark.slow
 def test_seed_determines_the_trace_in_any_process():
     def record_trace(first_seed, hash_seed):
         command = [sys.executable, "-m", "tests.deterministic.simulator", "--trace"]

@@ -14,6 +14,8 @@ from tests.support.end_to_end.replacement import replace_stub_validator
 from tests.support.end_to_end.revocation import replace_running_replica
 from tests.support.restores import back_up_network, restore_network
 
+pytestmark = pytest.mark.slow
+
 submit_request = NetworkClient.submit_request
 
 

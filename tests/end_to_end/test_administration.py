@@ -40,6 +40,7 @@ async def list_finding_codes(network):
     return [item["code"] for item in (await run_network_command(network, "status"))["findings"]]
 
 
+@pytest.mark.slow
 async def test_network_is_changed_closed_and_paid_out(start_network, tmp_path):
     network = await start_network(window_ms=1000)
     holder, other = await network.add_contributor(), await network.add_contributor()

@@ -32,6 +32,8 @@ from tests.support.end_to_end.archive import wait_for_files
 from tests.support.object_stores import list_copies, serve_archive, serve_bucket, serve_directory
 from tests.support.waiting import wait_until
 
+pytestmark = pytest.mark.slow
+
 
 async def test_rebuild_starts_at_the_nearest_checkpoint_and_repairs_it(network, monkeypatch):
     await wait_for_files(network, 0, range(6), checkpoints=(2, 4))

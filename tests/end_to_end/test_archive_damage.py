@@ -17,6 +17,8 @@ from tests.support.end_to_end.archive_damage import archive_segments, get_segmen
 from tests.support.faults import flip_bit
 from tests.support.object_stores import list_copies, serve_archive, serve_bucket, serve_directory
 
+pytestmark = pytest.mark.slow
+
 network = shared_archive.network
 
 

@@ -24,6 +24,8 @@ from tests.support.end_to_end.base_checkpoints import archive_and_lose_versions,
 from tests.support.object_stores import list_copies, serve_archive
 from tests.support.waiting import TIMEOUT_S
 
+pytestmark = pytest.mark.slow
+
 network = shared_archive.network
 
 

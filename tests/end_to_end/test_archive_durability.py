@@ -10,6 +10,7 @@ from tests.support.object_stores import serve_archive
 network = shared_archive.network
 
 
+@pytest.mark.slow
 async def test_file_of_an_interrupted_run_is_synced_by_the_next(network, tmp_path, monkeypatch):
     sync_object, synced_paths, interrupted_paths = object_store._sync_object, set(), []
 

@@ -15,6 +15,8 @@ from tests.support.end_to_end.archive_outages import withhold_responses
 from tests.support.object_stores import serve_archive, serve_directory
 from tests.support.waiting import TIMEOUT_S
 
+pytestmark = pytest.mark.slow
+
 network = shared_archive.network
 
 

@@ -14,6 +14,8 @@ from tests.support.end_to_end.archive_damage import archive_segments, get_segmen
 from tests.support.faults import flip_bit
 from tests.support.object_stores import serve_archive
 
+pytestmark = pytest.mark.slow
+
 network = shared_archive.network
 
 

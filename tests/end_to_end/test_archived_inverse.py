@@ -1,10 +1,13 @@
 """An inverse can be larger than any turn, also when a replica reads it from the archive."""
 
+import pytest
+
 from mirelay.operator.stores.archiving import archive_versions
 from tests.support.end_to_end.archive import network, wait_for_files  # noqa: F401
 from tests.support.object_stores import serve_archive
 
 
+@pytest.mark.slow
 async def test_versions_after_an_archived_inverse_are_rebuilt(network, tmp_path, monkeypatch):  # noqa: F811
     monkeypatch.setattr("mirelay.scheduling.operator_uploads._RESERVATION_MS", 5000)
     await network.pay_turn(holder := network.holders[1])

@@ -41,6 +41,7 @@ async def back_up_leader(network, backup_directory):
     return run_mirelay_json("backup", "create", "--offline", config_path, backup_directory)
 
 
+@pytest.mark.slow
 async def test_one_backup_recovers_from_the_loss_of_every_disk(start_network, tmp_path):
     network, backup_directory = await start_network(3), tmp_path / "backup"
     cluster, holder = network.cluster, await network.add_contributor()

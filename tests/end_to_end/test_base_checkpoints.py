@@ -26,6 +26,8 @@ from tests.support.faults import flip_bit
 from tests.support.object_stores import serve_archive
 from tests.support.waiting import wait_until
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.mark.parametrize("network", [1, 3], indirect=True)
 async def test_backup_that_ends_with_an_archive_entry_rebuilds_the_head(

@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from mirelay.protocol import commands
 from mirelay.protocol.api import JobKind
 from mirelay.protocol.records import Outcome
@@ -9,6 +11,8 @@ from mirelay.protocol.subjects import compute_subject_hash
 from tests.support.findings import FULL_SCORE, HARM
 from tests.support.networks import INITIAL_BALANCE
 from tests.support.waiting import wait_until
+
+pytestmark = pytest.mark.slow
 
 BOND = 100
 

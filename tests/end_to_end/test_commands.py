@@ -58,6 +58,7 @@ def test_operator_issues_vouchers_funds_pauses_and_reverts(cluster):
     assert "Version 1 is not" in get_error_message("network", "revert", 1, "--explanation", "")
 
 
+@pytest.mark.slow
 def test_replica_locks_its_directory_and_stops_cleanly_on_sigterm(cluster):
     config_path = cluster.layout.get_config_path(Role.REPLICA, 0)
     assert "in use by another process" in get_error_message("replica", config_path)

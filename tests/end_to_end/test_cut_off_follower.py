@@ -22,6 +22,8 @@ from tests.support.end_to_end.replication import kill_replicas, start_replicas, 
 from tests.support.networks import INITIAL_BALANCE
 from tests.support.waiting import wait_until
 
+pytestmark = pytest.mark.slow
+
 LEASE_MS = 4000
 
 

@@ -1,5 +1,7 @@
 """Real replicas whose logs have all lost committed entries."""
 
+import pytest
+
 from mirelay.consensus.log_files import read_log
 from mirelay.consensus.log_loss import read_log_loss
 from mirelay.operator.monitoring.health import fetch_network_health
@@ -9,6 +11,7 @@ from tests.support.end_to_end.replication import kill_replicas, start_replicas
 from tests.support.waiting import wait_until
 
 
+@pytest.mark.slow
 async def test_status_names_the_flag_that_resumes_three_damaged_logs(start_network):
     network = await start_network(3)
     for amount in range(1, 7):

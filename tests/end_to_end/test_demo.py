@@ -8,6 +8,7 @@ import subprocess
 from contextlib import ExitStack
 
 import psutil
+import pytest
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.operator.configuration.layout import NetworkLayout
@@ -22,6 +23,8 @@ from tests.support.end_to_end.demo import (
     wait_for_cluster,
 )
 from tests.support.processes import is_running
+
+pytestmark = pytest.mark.slow
 
 PERFORMANCE_SETTINGS = {
     "run_reference": True,

@@ -3,6 +3,8 @@
 import asyncio
 import json
 
+import pytest
+
 from mirelay.contributor.host import Contributor
 from mirelay.contributor.state import StateDirectory
 from mirelay.contributor.work import WorkOptions
@@ -19,6 +21,7 @@ from tests.support.end_to_end.demo import (
 from tests.support.waiting import wait_until
 
 
+@pytest.mark.slow
 async def test_visitor_takes_a_turn_after_the_deposit_was_raised(tmp_path):
     dataset = {"format_version": 1, "seed": 77, "example_count": 4096}
     dataset |= {"label_concentration": None, "label_noise": 0, "feature_shift": 0}

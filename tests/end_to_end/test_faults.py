@@ -29,6 +29,7 @@ async def run_simulation(tmp_path, **overrides):
     return exit_code, (tmp_path / "output.txt").read_text()
 
 
+@pytest.mark.slow
 async def test_promises_hold_under_every_kind_of_fault(tmp_path):
     series = {"interval_seconds": 0.1, "min_duration_seconds": 0.5, "max_duration_seconds": 1}
     faults = {

@@ -6,6 +6,8 @@ import pytest
 
 from tests.support.end_to_end.demo import TIMEOUT_S, start_simulation
 
+pytestmark = pytest.mark.slow
+
 POPULATION = {"honest_count": 1, "cheater_fraction": 0, "vanish_fraction": 0}
 FAULT_COUNT = 12
 

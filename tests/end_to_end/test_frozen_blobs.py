@@ -107,6 +107,7 @@ async def check_new_client(network, directory):
     return client.link.downlink.total_bytes
 
 
+@pytest.mark.slow
 async def test_replicas_repair_corrupt_and_lost_blobs_and_an_empty_disk(start_network):
     network = await start_network(3)
     cluster, holder = network.cluster, await network.add_contributor()

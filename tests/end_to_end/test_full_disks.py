@@ -46,6 +46,7 @@ async def test_snapshot_is_not_written_into_the_reserve_of_the_log(network, monk
     assert (await network.fetch_raw(0, "/v1/versions/3/weights")).status == 200
 
 
+@pytest.mark.slow
 @pytest.mark.skipif(sys.platform != "linux", reason="prlimit")
 @pytest.mark.parametrize("replica_count", [1, 3])
 async def test_reads_continue_when_no_disk_has_space(start_network, replica_count):
@@ -96,6 +97,7 @@ async def test_failed_write_is_not_attributed_only_to_space(tmp_path, monkeypatc
     assert "full, over a quota, or failing: cannot write log" in caplog.text
 
 
+@pytest.mark.slow
 @pytest.mark.skipif(sys.platform != "linux", reason="It needs LD_PRELOAD and /proc.")
 async def test_replica_runs_without_a_state_snapshot_under_a_quota(start_network, tmp_path):
     """F2102: the log reuses its files, so only the state snapshot exceeds the quota."""

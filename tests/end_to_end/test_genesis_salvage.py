@@ -10,6 +10,8 @@ from tests.support.consensus.log_store import corrupt_entry
 from tests.support.end_to_end.replication import kill_replicas, start_replicas
 from tests.support.waiting import wait_until
 
+pytestmark = pytest.mark.slow
+
 
 async def salvage_logs(network, replica_count, damaged_ids):
     """Return the status after a start that accepts the loss of all but the genesis entry."""

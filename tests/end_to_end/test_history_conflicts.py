@@ -20,6 +20,8 @@ from tests.support.end_to_end.history_conflicts import restore_older_then_newer_
 from tests.support.restores import back_up_network, restore_network
 from tests.support.waiting import TIMEOUT_S, wait_until
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.mark.xfail(strict=True, raises=RequestError, reason="F203: the running history wins")
 async def test_newer_backup_wins_by_itself(start_network, tmp_path):

@@ -16,6 +16,7 @@ from tests.support.end_to_end.replication import kill_replicas
 RECOVERY_TIMEOUT_S = 45  # The leader's commit timeout is 10 s.
 
 
+@pytest.mark.slow
 @pytest.mark.skipif(sys.platform != "linux", reason="It needs LD_PRELOAD and /proc.")
 async def test_followers_commit_beside_a_leader_with_a_hung_disk(start_network, tmp_path):
     library_path, source_path = tmp_path / "hung_disk.so", Path(__file__).with_name("hung_disk.c")

@@ -14,6 +14,8 @@ from tests.support.commands import run_mirelay_process
 from tests.support.end_to_end.join_link import run_json
 from tests.support.waiting import wait_until
 
+pytestmark = pytest.mark.slow
+
 
 async def read_error(*arguments):
     exit_code, output, errors = await run_mirelay_process(*arguments)

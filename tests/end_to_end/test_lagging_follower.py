@@ -1,11 +1,14 @@
 """A follower answers heartbeats, but cannot store a segment."""
 
+import pytest
+
 from mirelay.operator.monitoring.diagnosis import list_findings
 from mirelay.protocol.api import RecoveryState
 from tests.support.end_to_end.repair import wait_for_health
 from tests.support.waiting import wait_until
 
 
+@pytest.mark.slow
 async def test_follower_that_stores_no_segment_is_catching_up(start_network, tmp_path):
     network = await start_network(3)
     holder = await network.add_contributor()

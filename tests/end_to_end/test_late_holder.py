@@ -8,6 +8,8 @@ from mirelay.protocol.errors import ErrorCode
 from tests.support.end_to_end.late_holder import check_only_child
 from tests.support.networks import INITIAL_BALANCE
 
+pytestmark = pytest.mark.slow
+
 LEASE_MS = 3000
 
 

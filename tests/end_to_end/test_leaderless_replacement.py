@@ -9,6 +9,8 @@ from mirelay.protocol.network import Role
 from tests.support.end_to_end.revocation import load_replica_config
 from tests.support.waiting import wait_until
 
+pytestmark = pytest.mark.slow
+
 
 async def interrupt_replacement(network, output_directory):
     """The caller patches a step to raise `InterruptedError`. Only replica 0 keeps running."""

@@ -12,6 +12,8 @@ from mirelay.protocol.api import RecoveryState
 from tests.support.end_to_end import base_checkpoints as base
 from tests.support.faults import flip_bit
 
+pytestmark = pytest.mark.slow
+
 network = base.network
 
 

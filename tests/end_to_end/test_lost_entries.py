@@ -60,6 +60,7 @@ async def test_lost_requests_with_a_surviving_checkpoint_are_not_replayed(start_
     assert [(item.amount, item.payout_reference) for item in export.payments] == [(7, "new")]
 
 
+@pytest.mark.slow
 async def test_operator_request_with_an_outdated_checkpoint_is_not_replayed(start_network):
     """A replica with a full disk answers the operator's read with such a checkpoint."""
     network = await start_network(3)
@@ -78,6 +79,7 @@ async def test_operator_request_with_an_outdated_checkpoint_is_not_replayed(star
             await client.submit_signed(message)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("replica_count", [1, 3])
 async def test_request_from_the_first_restore_of_a_backup_is_not_replayed(
     start_network, replica_count

@@ -14,6 +14,8 @@ from mirelay.protocol.network import Role
 from tests.support.end_to_end.replication import kill_replicas, start_replicas, wait_for_response
 from tests.support.waiting import wait_until
 
+pytestmark = pytest.mark.slow
+
 
 async def commit_without_one_follower(network):
     """End with a power loss. Return the receipt, the leader, a current and a lagging follower."""

@@ -3,6 +3,7 @@
 import asyncio
 
 import aiohttp
+import pytest
 
 from mirelay.consensus.transport import _URL_HEADER, CONSENSUS_PATH
 from mirelay.operator.monitoring.diagnosis import list_findings
@@ -20,6 +21,8 @@ from tests.support.end_to_end.revocation import (
 )
 from tests.support.restores import back_up_network, restore_network
 from tests.support.waiting import TIMEOUT_S, wait_until
+
+pytestmark = pytest.mark.slow
 
 
 async def test_successor_knows_the_running_peer_and_a_second_recovery_elects(start_network):

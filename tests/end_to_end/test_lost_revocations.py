@@ -15,6 +15,8 @@ from tests.support.end_to_end.revocation import poll_as_validator
 from tests.support.networks import connect_network
 from tests.support.restores import back_up_network, restore_network
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.mark.parametrize("has_validator_directory", [True, False])
 async def test_old_operator_directory_keeps_a_validator_revoked(

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 from contextlib import ExitStack
 
+import pytest
 import tomli_w
 
 from mirelay.simulation.cluster.processes import reserve_ports
@@ -20,6 +21,7 @@ from tests.support.end_to_end.demo import (
 MACHINES = {"server": ["replica-0", "validator-0", "light"], "home": ["honest-0", "light"]}
 
 
+@pytest.mark.slow
 async def test_machines_run_their_shares_and_the_merged_history_is_checked(tmp_path):
     run_directory, output_path = tmp_path / "run", tmp_path / "output.txt"
     with reserve_ports(2) as (port, internal_port), ExitStack() as stack:

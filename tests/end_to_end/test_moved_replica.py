@@ -10,6 +10,7 @@ from tests.support.end_to_end.repair import wait_for_health
 from tests.support.networks import WRITE_COUNTER_FILE
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_counter_copied", [False, True])
 async def test_returned_replica_recovers_before_it_votes(
     start_network, tmp_path, is_counter_copied

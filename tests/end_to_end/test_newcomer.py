@@ -103,6 +103,7 @@ def recipe(request, monkeypatch):
     return {"batch_size": 16}
 
 
+@pytest.mark.slow
 async def test_three_commands_lead_to_a_paid_turn(
     tmp_path, program_path, page, systemctl_path, recipe
 ):

@@ -118,6 +118,7 @@ async def test_successor_of_an_overturned_turn_submits_on_its_inverse(start_netw
     await network.check_weights(0)
 
 
+@pytest.mark.slow
 async def test_overturned_turn_voids_its_successor_if_the_inverse_fails(start_network):
     network = await start_network(window_ms=UNREACHED_WINDOW_MS)
     cheater, successor = await network.add_contributor(), await network.add_contributor()
@@ -161,6 +162,7 @@ async def test_withdrawn_turn_keeps_its_deposit(start_network):
     await check_settlement(network, holder, turn_id, Outcome.ABANDONED)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("cause", ["heartbeat", "ready", "submission"])
 async def test_expired_turn_keeps_its_deposit(start_network, cause):
     parameters = {"lease_ms": 2000} if cause == "heartbeat" else {"turn_timeout_ms": 1500}

@@ -14,6 +14,8 @@ from mirelay.protocol.network import Role
 from mirelay.protocol.tokens import encode_invite
 from tests.support.commands import run_mirelay_process
 
+pytestmark = pytest.mark.slow
+
 
 async def test_commands_fail_on_a_minority(start_network, tmp_path):
     network = await start_network(3)

@@ -33,6 +33,7 @@ async def pay_next_batch(operator_directory, paid_directory):
     return sum(payment["amount"] for payment in payments)
 
 
+@pytest.mark.slow
 async def test_voucher_is_paid_once_after_repeated_recoveries(
     start_network, tmp_path, paid_directory
 ):

@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from benchmarks.promise_check.actors import cause_overlapping_dropouts
 from benchmarks.promise_check.checker import Checker
 from benchmarks.promise_check.recorder import Client, open_recorder
@@ -9,6 +11,7 @@ from mirelay.protocol.tokens import encode_invite, encode_voucher
 from tests.support.waiting import TIMEOUT_S
 
 
+@pytest.mark.slow
 async def test_scripted_dropouts_overlap_in_the_ledger(start_network, tmp_path):
     network = await start_network(lease_ms=3000, pipeline_depth=4)
     # As in the promise check, another device polls. Otherwise the dropouts would be an outage.

@@ -11,6 +11,7 @@ from tests.support.end_to_end import archive as shared_archive
 network = shared_archive.network
 
 
+@pytest.mark.slow
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="F1722: a follower answers alone")
 @pytest.mark.parametrize("network", [3], indirect=True)
 async def test_versions_do_not_go_backward_across_replicas(network, monkeypatch):

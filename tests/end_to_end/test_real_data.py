@@ -3,6 +3,7 @@
 import json
 from pathlib import Path
 
+import pytest
 import tomli_w
 from click.testing import CliRunner
 
@@ -22,6 +23,7 @@ SETTINGS = SCENARIO | {
 TURN_EXAMPLE_COUNT = SCENARIO["step_count"] * BATCH_SIZE
 
 
+@pytest.mark.slow
 def test_each_large_collection_gives_one_turn_and_the_others_are_refused(tmp_path):
     (tmp_path / "scenario.toml").write_text(tomli_w.dumps(SETTINGS))
     arguments = ["simulate", tmp_path / "scenario.toml", "--data", write_table(tmp_path / "a.npy")]

@@ -20,6 +20,7 @@ async def network(tmp_path):
             yield network
 
 
+@pytest.mark.slow
 async def test_noise_is_refused_or_rejected_and_training_is_paid(network, tmp_path):
     for noise_scale, expected in (
         (0.03, (Outcome.ABANDONED, "refused", 0)),

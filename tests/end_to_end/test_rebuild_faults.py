@@ -17,6 +17,8 @@ from tests.support.faults import flip_bit
 from tests.support.object_stores import list_copies, serve_archive
 from tests.support.waiting import TIMEOUT_S, wait_until
 
+pytestmark = pytest.mark.slow
+
 network = shared_archive.network
 
 

@@ -30,6 +30,8 @@ from tests.support.known_bugs import expect_failure
 from tests.support.restores import back_up_network, restore_network
 from tests.support.waiting import TIMEOUT_S
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.mark.parametrize("replica_count", [1, 3])
 async def test_accepted_loss_makes_no_revoked_key_valid(start_network, tmp_path, replica_count):

@@ -8,6 +8,8 @@ from mirelay.protocol.errors import RequestError
 from mirelay.protocol.network import Role
 from mirelay.protocol.signing import Purpose, SigningKey
 
+pytestmark = pytest.mark.slow
+
 
 async def test_no_leader_applies_a_copy_of_a_refused_withdrawal(start_network):
     network, key, request = await start_network(3), SigningKey.generate(), WithdrawCredits(15, "a")

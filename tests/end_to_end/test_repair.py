@@ -4,6 +4,7 @@ import resource
 import shutil
 import sys
 
+import pytest
 from blake3 import blake3
 
 from mirelay.cli.network.text import format_health
@@ -63,6 +64,7 @@ async def check_full_disk_recovers(network, holder, *, should_restart):
     assert not list(network.get_data_directory(replica_id).root.glob("*.damaged-*"))
 
 
+@pytest.mark.slow
 async def test_five_replicas_lose_nothing_to_bit_flips_a_full_disk_and_erasures(start_network):
     network = await start_network(5)
     cluster, holder = network.cluster, await network.add_contributor()

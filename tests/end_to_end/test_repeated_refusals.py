@@ -3,6 +3,8 @@
 import asyncio
 import sys
 
+import pytest
+
 from mirelay.contributor.account import join_network
 from mirelay.contributor.state import StateDirectory
 from mirelay.protocol import events
@@ -12,6 +14,8 @@ from mirelay.tasks.registry import load_task
 from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
 from tests.support.networks import connect_network, list_events, run_tiny_task
 from tests.support.waiting import wait_until
+
+pytestmark = pytest.mark.slow
 
 # The shortest deferral lasts `turn_duration_ms`, which exceeds the timeout of a test.
 PARAMETERS = {"turn_duration_ms": 600_000, "turn_timeout_ms": 3_000_000}

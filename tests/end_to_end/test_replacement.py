@@ -35,6 +35,8 @@ from tests.support.findings import EXCESS_NORM
 from tests.support.networks import list_events
 from tests.support.waiting import TIMEOUT_S, wait_until
 
+pytestmark = pytest.mark.slow
+
 
 async def check_replaced_exit(network, index, process):
     assert await asyncio.to_thread(process.wait, TIMEOUT_S) == 1

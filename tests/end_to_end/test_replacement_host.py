@@ -6,6 +6,7 @@ from mirelay.operator.recovery.replacement import replace_replica
 from mirelay.protocol.network import Role
 
 
+@pytest.mark.slow
 async def test_invalid_internationalized_name_is_refused(start_network, tmp_path):
     network = await start_network(3)
     operator, path = network.operator, tmp_path / "successor"

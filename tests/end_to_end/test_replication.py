@@ -21,6 +21,8 @@ from tests.support.end_to_end.replication import (
 )
 from tests.support.networks import INITIAL_BALANCE, list_events
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.mark.parametrize("replica_count", [1, 3, 5])
 async def test_versions_survive_the_largest_minority_failure(start_network, replica_count):

@@ -2,6 +2,7 @@
 
 import shutil
 
+import pytest
 from msgspec.structs import replace
 
 from mirelay.operator.recovery.backup import restore_backup
@@ -10,6 +11,7 @@ from tests.support.end_to_end.revocation import load_replica_config
 from tests.support.restores import back_up_network
 
 
+@pytest.mark.slow
 async def test_surviving_write_counters_do_not_stop_a_restored_ledger(start_network, tmp_path):
     network = await start_network(3)
     await back_up_network(network)

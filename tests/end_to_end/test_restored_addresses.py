@@ -16,6 +16,8 @@ from tests.support.commands import run_mirelay_process
 from tests.support.end_to_end.revocation import replace_running_replica
 from tests.support.restores import back_up_network, restore_network
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.mark.parametrize(("moved_count", "is_older_release"), [(2, False), (3, False), (2, True)])
 async def test_restore_on_the_original_machines_is_accepted(

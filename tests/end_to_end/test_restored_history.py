@@ -28,6 +28,7 @@ async def run_accept_command(group, directory):
     return json.loads(output)["restore"]
 
 
+@pytest.mark.slow
 async def test_restored_history_is_refused_until_it_is_accepted(start_network, tmp_path):
     network = await start_network(1)
     cluster, operator, state = network.cluster, network.operator, StateDirectory(tmp_path / "state")

@@ -40,6 +40,8 @@ from tests.support.networks import WRITE_COUNTER_FILE
 from tests.support.restores import back_up_network, restore_network
 from tests.support.waiting import wait_until
 
+pytestmark = pytest.mark.slow
+
 
 def copy_operator(network):
     return Operator.load(shutil.copytree(network.operator.directory, network.directory / "copy"))

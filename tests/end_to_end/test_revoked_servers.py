@@ -21,6 +21,8 @@ from mirelay.protocol.types import encode_canonical_json
 from tests.support.end_to_end.revocation import load_replica_config, serve_revoked_certificate
 from tests.support.waiting import wait_until
 
+pytestmark = pytest.mark.slow
+
 
 async def revoke_replica(network, directory):
     """Return the configuration of the revoked replica 2, whose process has ended."""

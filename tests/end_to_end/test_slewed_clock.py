@@ -2,6 +2,8 @@
 
 import sys
 
+import pytest
+
 from mirelay.protocol.network import Role
 from tests.support.end_to_end.replication import kill_replicas
 
@@ -17,6 +19,7 @@ runpy.run_module("mirelay", run_name="__main__")
 """
 
 
+@pytest.mark.slow
 async def test_two_replicas_commit_while_one_clock_is_slewed(start_network, tmp_path):
     network = await start_network(3)
     cluster, trigger_path = network.cluster, tmp_path / "slewed"

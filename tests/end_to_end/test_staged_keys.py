@@ -11,6 +11,8 @@ from mirelay.storage.directories import stage_directory
 from tests.support.commands import run_mirelay_json
 from tests.support.end_to_end.staged_keys import _PREFIX
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.mark.parametrize(
     "statement",

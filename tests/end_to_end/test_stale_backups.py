@@ -2,6 +2,8 @@
 
 import shutil
 
+import pytest
+
 from mirelay.operator.monitoring.health import fetch_replica_health
 from mirelay.operator.recovery.backup import verify_backup
 from mirelay.operator.recovery.replacement import replace_replica
@@ -9,6 +11,8 @@ from mirelay.protocol.network import Role
 from tests.support.commands import run_mirelay_process
 from tests.support.end_to_end.history_conflicts import restore_older_then_newer_backup
 from tests.support.waiting import wait_until
+
+pytestmark = pytest.mark.slow
 
 
 async def run_backup(config_path, backup_directory, *options):

@@ -4,6 +4,7 @@ import shutil
 import sqlite3
 from contextlib import closing
 
+import pytest
 from msgspec.structs import replace
 
 from mirelay.consensus.log import LogWrite
@@ -59,6 +60,7 @@ def append_uncommitted_entry(path):
         return entry, rows.fetchone()
 
 
+@pytest.mark.slow
 async def test_emptied_replica_stores_no_entry_of_a_stale_page(start_network, tmp_path):
     network = await start_network(3)
     await network.validator.stop_polling()

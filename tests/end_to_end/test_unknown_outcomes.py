@@ -65,6 +65,7 @@ async def raise_outage(*arguments):
     raise NetworkUnavailableError("No replica answered.")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("method_name", ["get_ledger", "get_turn"])
 async def test_challenge_names_its_commit_after_an_outage(tmp_path, monkeypatch, method_name):
     async with run_network(tmp_path, window_ms=600_000) as network:

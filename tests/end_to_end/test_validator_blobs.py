@@ -20,6 +20,8 @@ from mirelay.storage.blobs import get_blob_path
 from mirelay.weights.snapshot import load_weights
 from tests.support.commands import run_mirelay_json, run_mirelay_process
 
+pytestmark = pytest.mark.slow
+
 
 async def erase_leader(network):
     """Return its id once it has recovered from an empty disk."""

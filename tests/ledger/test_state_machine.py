@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+import pytest
 from hypothesis import settings
 from hypothesis.stateful import (
     run_state_machine_as_test,
@@ -12,6 +13,7 @@ from mirelay.protocol.records import Outcome
 from tests.support.ledger.state_machine import LedgerMachine
 
 
+@pytest.mark.slow
 def test_promises_hold_at_every_index_of_random_histories(monkeypatch):
     monkeypatch.setattr("mirelay.ledger.rules.archives.CHECKPOINT_INTERVAL", 1)
     coverage = Counter()

@@ -30,6 +30,8 @@ from tests.tasks.sequence_models import (
     write_records,
 )
 
+pytestmark = pytest.mark.slow
+
 
 def write_numbers(path, numbers):
     return write_records(path, *(create_conversation(str(item), f"{item:o}") for item in numbers))

@@ -17,6 +17,8 @@ from mirelay.tasks.registry import load_task
 from tests.operator.regression_network import create_rows, write_regression_specification
 from tests.tasks.photo_files import write_photos
 
+pytestmark = pytest.mark.slow
+
 PROJECTION_SOURCE = """
 MODULE_MATRIX = torch.eye(32) + 0.02 * torch.randn(32, 32)
 

@@ -10,6 +10,7 @@ from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
 from tests.support.models import DATA_KEYS, create_specification
 
 
+@pytest.mark.slow
 def test_saved_model_is_loaded_only_for_its_task_and_step_count(tmp_path):
     task = load_task("synthetic-images", TINY_TASK_OPTIONS)
     paths = {key: tmp_path / key for key in DATA_KEYS}

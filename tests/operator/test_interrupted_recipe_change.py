@@ -5,6 +5,7 @@ import signal
 import sys
 
 import msgspec
+import pytest
 
 from tests.contributor.network import run_network
 from tests.operator.regression_network import write_regression_specification
@@ -30,6 +31,7 @@ RegressionTask.compute_losses = compute_losses_slowly
 """
 
 
+@pytest.mark.slow
 async def test_signal_ends_the_measurement_and_records_nothing(tmp_path, monkeypatch):
     def adapt_specification(original):
         specification = write_regression_specification(

@@ -4,6 +4,8 @@ import signal
 import subprocess
 import sys
 
+import pytest
+
 from mirelay.storage.directories import remove_abandoned_directories
 
 _SOURCE = """
@@ -18,6 +20,7 @@ rotation._copy_dataset(*map(Path, sys.argv[1:]))
 """
 
 
+@pytest.mark.slow
 def test_next_command_deletes_the_partial_copy(tmp_path):
     source, validator, operator = (tmp_path / name for name in ("source", "validator", "operator"))
     for directory in (source, validator, operator):

@@ -19,6 +19,7 @@ async def fetch_validator_status(network):
     return (await fetch_network_health(network.operator.invite)).scheduler.validators[0]
 
 
+@pytest.mark.slow
 async def test_validator_waits_for_the_repeated_rotation(tmp_path):
     path = write_dataset(tmp_path / "new.json", 99, 16_384)
     dataset = load_task("synthetic-images", TINY_TASK_OPTIONS).load_dataset(path)

@@ -5,6 +5,7 @@ import contextlib
 import shutil
 import sys
 
+import pytest
 import torch
 from msgspec.structs import replace
 
@@ -18,6 +19,7 @@ from tests.support.operator.pretrained_network import OPTIONS, create_examples, 
 from tests.tasks.backbone_models import load_model, save_model
 
 
+@pytest.mark.slow
 async def test_contributor_trains_a_pretrained_resnet_that_its_library_loads(tmp_path, monkeypatch):
     # Signal handlers require the main thread, which runs the network.
     monkeypatch.setattr("mirelay.cli.model.run_command", asyncio.run)

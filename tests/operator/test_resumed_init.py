@@ -37,6 +37,7 @@ def run_init(specification, output_directory):
     return model, {item.label for item in reports if item.is_restored}
 
 
+@pytest.mark.slow
 def test_resumed_run_equals_an_uninterrupted_one(specification, tmp_path):
     resumed, labels = run_init(specification, tmp_path / "network")
     expected, other_labels = run_init(specification, tmp_path / "other")

@@ -17,6 +17,8 @@ from mirelay.validator.secret_data import load_secret_data
 from tests.operator.regression_network import create_rows
 from tests.support.operator.rotation import network as network
 
+pytestmark = pytest.mark.slow
+
 
 async def rotate_rows(network, rows, name="new.npy"):
     (np.savez if name.endswith("z") else np.save)(path := network.directory / name, rows)

@@ -12,6 +12,7 @@ from tests.support.networks import connect_network, run_replicas
 from tests.support.operator.running_changes import measure_recipe, run_regression_network
 
 
+@pytest.mark.slow
 async def test_new_optimizer_gets_its_own_learning_rate(tmp_path):
     recipe = {"optimizer": "muon", "learning_rate": 0.007}  # The search never gives this rate.
     async with run_regression_network(tmp_path, recipe=recipe) as network:

@@ -62,6 +62,7 @@ class InputLayer(nn.BatchNorm1d):
 """
 
 
+@pytest.mark.slow
 def test_overflow_of_the_untrained_model_is_accepted(tmp_path):
     specification = write_regression_specification(
         tmp_path, _OVERFLOW_SOURCE, initial_training_seconds=6000

@@ -9,6 +9,7 @@ from mirelay.tasks.registry import load_task
 from mirelay.tasks.text.dataset import TextDataset
 
 
+@pytest.mark.slow
 def test_file_that_quotes_a_key_header_is_packed_only_for_its_committed_hash(tmp_path):
     task, source = load_task("next-byte", {}), tmp_path / "secret"
     texts = [b"-----BEGIN PRIVATE KEY-----".ljust(64), b"Other text".ljust(64)]

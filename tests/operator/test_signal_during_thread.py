@@ -43,6 +43,7 @@ def replace_loader(monkeypatch):
     monkeypatch.setattr(shared_rotation, "_LOADER_SOURCE", _LOADER_SOURCE)
 
 
+@pytest.mark.slow
 @pytest.mark.skipif(os.name != "posix", reason="It needs SIGTERM.")
 @pytest.mark.parametrize("is_native", [False, True])
 async def test_signal_ends_a_command_before_its_thread_returns(network, tmp_path, is_native):

@@ -108,6 +108,7 @@ def test_turn_timeout_tolerates_a_pause_that_the_lease_tolerates(example_path, t
     assert parameters.turn_timeout_ms > parameters.turn_duration_ms + parameters.lease_ms
 
 
+@pytest.mark.slow
 def test_dry_run_estimates_a_day_and_writes_nothing(example_path, tmp_path):
     arguments = ("network", "init", example_path, "--dry-run", "-d", tmp_path / "network")
     estimate = run_mirelay_json(*arguments)["estimate"]

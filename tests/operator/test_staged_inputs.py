@@ -42,6 +42,7 @@ def specification(tmp_path):
     )
 
 
+@pytest.mark.slow
 def test_network_holds_the_packs_the_checkpoint_and_the_pinned_file(
     specification, tmp_path, monkeypatch, caplog
 ):

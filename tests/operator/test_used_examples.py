@@ -38,6 +38,7 @@ def test_copied_rows_do_not_hide_reuse(tmp_path, new_duplicate_count):
         used.require_unused(IntegerDataset(values), "second")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("sequence_length", [16, 64, 100])
 @pytest.mark.parametrize("offset", [1, 32, 83])
 def test_shifted_text_is_refused_and_boilerplate_is_not(tmp_path, sequence_length, offset):
@@ -80,6 +81,7 @@ def write_word_files(directory, generator, file_count, prefix=""):
         (directory / f"{prefix}{index}.txt").write_text("".join(phrases[rank] for rank in ranks))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("sequence_length", "first_line"),
     [

@@ -50,6 +50,7 @@ async def finish_turns(network, creditor_seed, directory):
     return [(await network.wait_for_turn(turn_id)).settlement.reward for turn_id in (1, 3, 5)]
 
 
+@pytest.mark.slow
 async def test_open_turns_and_owed_fees_are_paid_and_an_emptied_replica_catches_up(directory):
     expected = json.loads((directory / "expected.json").read_text())
     export_path = directory / "upgraded.jsonl"

@@ -19,6 +19,7 @@ from tests.support.releases.stored_data import (
 )
 
 
+@pytest.mark.slow
 async def test_only_the_owner_repeats_a_redemption_of_format_1(tmp_path):
     directory = extract_archive(ARCHIVE_PATHS[0], tmp_path)
     owner, other = (StateDirectory(directory / name) for name in ACCOUNT_NAMES[:2])

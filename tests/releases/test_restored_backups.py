@@ -24,6 +24,7 @@ def restore_with_new_keys(directory):
     run_mirelay_json("backup", "restore", directory / "backup", config_path)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("path", ARCHIVE_PATHS, ids=lambda path: path.name)
 async def test_restored_backup_is_upgraded_and_continues(path, tmp_path):
     directory = extract_archive(path, tmp_path / "stored")

@@ -31,6 +31,8 @@ from tests.support.releases.stored_data import (
     start_stored_network,
 )
 
+pytestmark = pytest.mark.slow
+
 
 def replace_disks(directory, disk_states):
     layout = NetworkLayout(extract_archive(ARCHIVE_PATHS[0], directory) / "network")

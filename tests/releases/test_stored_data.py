@@ -47,6 +47,7 @@ def test_ledgers_replay_to_their_stored_hashes(directory):
         assert verify_ledger(load_lines(path)).ledger_hash == list_entry_hashes(path)[-1]
 
 
+@pytest.mark.slow
 def test_archives_have_every_command_event_and_outcome(tmp_path):
     """A release that adds one of them adds an archive."""
     entries = [
@@ -77,6 +78,7 @@ def test_backup_restores(directory):
     assert summary.copied_blob_count == verify_backup(directory / "backup").blob_count > 2
 
 
+@pytest.mark.slow
 async def test_network_opens_whole_and_continues(directory, tmp_path):
     expected = json.loads((directory / "expected.json").read_text())
     stored_hashes = list_entry_hashes(directory / "ledger.jsonl")

@@ -25,6 +25,8 @@ from tests.support.releases.stored_data import (
     replace_ports,
 )
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture
 def directory(tmp_path):

@@ -34,6 +34,8 @@ from tests.support.releases.turn_states import (
 )
 from tests.support.waiting import wait_until
 
+pytestmark = pytest.mark.slow
+
 POSITION_FIELDS = ("time_ms", "ledger_index", "ledger_hash")  # Of the head and the status.
 OLD_MESSAGES = {
     "/v1/presence": (

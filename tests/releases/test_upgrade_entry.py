@@ -12,6 +12,8 @@ from mirelay.protocol.rules_versions import MIN_RULES_VERSION
 from tests.ledger.rejoins import check_rejoin_entries
 from tests.support.releases.stored_data import ARCHIVE_PATHS, extract_archive, load_entries
 
+pytestmark = pytest.mark.slow
+
 
 def compute_claim(state, account_id):
     """Return the account's balance, deposits and standby fees under format 1."""

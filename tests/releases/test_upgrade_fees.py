@@ -43,6 +43,7 @@ def check_fees(entries):
     assert paid == list(_FEES.items())
 
 
+@pytest.mark.slow
 async def test_replicas_pay_each_fee_once_and_the_ledger_verifies(directory):
     async with start_stored_network(directory) as network:
         async with asyncio.timeout(TIMEOUT_S):

@@ -16,6 +16,7 @@ from tests.support.releases.stored_data import (
 )
 
 
+@pytest.mark.slow
 async def test_rate_of_the_tasks_own_optimizer_can_be_lowered(tmp_path):
     async with start_stored_network(extract_archive(ARCHIVE_PATHS[0], tmp_path)) as network:
         specification = (await network.client.get_genesis()).task

@@ -39,6 +39,7 @@ async def test_blob_that_can_be_neither_read_nor_moved_is_no_copy(host, monkeypa
     assert host.inventory.acknowledgment_limit == 0
 
 
+@pytest.mark.slow
 async def test_paused_child_is_replaced_and_a_slow_one_is_not(monkeypatch):
     async with aclosing(replay.ReplayProcess()) as process:
         run_call = partial(process.run_call, weights_bytes=replay.MIN_CHILD_WEIGHTS_BYTES)

@@ -17,6 +17,7 @@ def find_header(reply, name):
     return match and match[1]
 
 
+@pytest.mark.slow
 async def test_direct_forwarded_and_batched_requests_are_checked(start_network):
     network = await start_network(3)
     leader_id = await network.cluster.wait_until_serving()

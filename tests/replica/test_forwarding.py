@@ -13,6 +13,8 @@ from tests.replica.raw_http import add_header, format_request, format_signed, fo
 from tests.support.networks import RawResponse
 from tests.support.waiting import wait_until
 
+pytestmark = pytest.mark.slow
+
 LEASE_MS = 5000
 
 

@@ -166,6 +166,7 @@ def test_pipeline_keeps_every_member_across_handovers():
     assert [turn_id for turn_id in turn_ids if turns[turn_id].version is None] == []
 
 
+@pytest.mark.slow
 async def test_sigterm_ends_the_leader_only_after_its_successor_is_elected(start_network):
     network = await start_network(3)
     cluster = network.cluster

@@ -140,6 +140,7 @@ async def test_fetch_leaves_a_slow_leader_and_returns_only_if_needed(
     assert (sum(host.fetched_sizes), failed_blobs) == (len(data), [])
 
 
+@pytest.mark.slow
 async def test_slow_link_keeps_what_it_transfers(host, monkeypatch):
     """Bodies share one queue, and each needs longer than the initial timeout."""
     monkeypatch.setattr(fetcher, "_READ_TIMEOUT_S", 0.2)

@@ -16,6 +16,8 @@ from tests.support.end_to_end.replication import kill_replicas, refuse_blob_writ
 from tests.support.networks import INITIAL_BALANCE, list_events
 from tests.support.waiting import wait_until
 
+pytestmark = pytest.mark.slow
+
 UNREACHED_SLOT_MS = 300_000
 
 

@@ -120,6 +120,7 @@ def test_snapshot_and_tail_equal_a_full_replay(tmp_path, monkeypatch):
     )
 
 
+@pytest.mark.slow
 def test_flipped_bits_never_give_another_state(tmp_path):
     driver, generator = LedgerDriver.create_funded(), random.Random(0)
     source, path, saved_states = tmp_path / "source", tmp_path / "state", []
@@ -229,6 +230,7 @@ async def fetch_across_restart(network, path):
     return await wait_until(try_fetch)
 
 
+@pytest.mark.slow
 async def test_replica_restarts_from_its_snapshot_and_replaces_an_unusable_one(
     start_network, tmp_path
 ):

@@ -20,6 +20,8 @@ from tests.support.releases.open_turns import ARCHIVE_PATH
 from tests.support.releases.stored_data import extract_archive, start_stored_network
 from tests.support.waiting import wait_until
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture
 async def network(tmp_path, monkeypatch):

@@ -1,7 +1,10 @@
+import pytest
+
 from mirelay.storage.blobs import get_blob_path
 from tests.support.waiting import wait_until
 
 
+@pytest.mark.slow
 async def test_followers_store_the_segments_before_the_submission(start_network):
     network = await start_network(3)
     holder = await network.add_contributor()

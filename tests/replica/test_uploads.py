@@ -17,6 +17,7 @@ from tests.support.networks import list_events
 from tests.support.waiting import wait_until
 
 
+@pytest.mark.slow
 async def test_false_sizes_are_refused_and_abandoned_uploads_are_collected(start_network):
     network = await start_network()
     (endpoint,), holder = network.endpoints, await network.add_contributor()
@@ -88,6 +89,7 @@ async def test_hash_of_another_turn_neither_alters_nor_reveals_its_segment(start
     await network.check_weights(0)
 
 
+@pytest.mark.slow
 async def test_different_results_for_each_replica_and_leader_give_one_child(start_network):
     network = await start_network(3)
     cluster, holder = network.cluster, await network.add_contributor()

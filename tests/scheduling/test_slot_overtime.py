@@ -53,6 +53,7 @@ def test_refused_submission_uses_the_budget_and_adds_nothing():
     assert measure_slot_ms(pipeline, 3) == 1800
 
 
+@pytest.mark.slow
 def test_honest_members_on_busy_cores_keep_their_turns():
     """The median handoff takes about one slot of 4 s."""
     workload = Workload(

@@ -14,6 +14,7 @@ def create_harness(account_count, **parameters):
     return Harness(account_count, turn_duration_ms=3000, **parameters)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("training_ms", "min_version"), [(45_000, 10), (180_000, 7)])
 def test_hundred_devices_that_never_download_only_delay_the_start(training_ms, min_version):
     workload = Workload({"honest": 3, "idle": 100}, training_range_ms=(training_ms, training_ms))
@@ -23,6 +24,7 @@ def test_hundred_devices_that_never_download_only_delay_the_start(training_ms, m
     assert model.state.head.version >= min_version
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("behavior", "share", "min_rate_share"),
     [("vanish", 0.5, 0.85), ("liar", 1, 0.75), ("staller", 1, 0.75), ("spoiler", 1, 0.75)],
@@ -38,6 +40,7 @@ def test_hostile_new_accounts_leave_most_of_the_rate(behavior, share, min_rate_s
     assert model.state.balances.compute_books().forfeited_pool == 0
 
 
+@pytest.mark.slow
 @expect_failure("F1084: slots pause during the gate of each refused submission")
 def test_spoilers_leave_most_of_a_rate_that_the_handoff_limits():
     def count_versions(shares):

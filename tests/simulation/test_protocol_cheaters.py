@@ -1,5 +1,7 @@
 """Cheaters who abuse the protocol, against a real replica and validator."""
 
+import pytest
+
 from mirelay.protocol import events
 from mirelay.protocol.records import Outcome
 from mirelay.simulation.progress import RunProgress
@@ -7,6 +9,8 @@ from mirelay.simulation.protocol_cheaters import holders, idlers
 from mirelay.simulation.protocol_cheaters.challengers import Challenger
 from tests.contributor.network import BALANCE, open_device, run_in_background, run_network
 from tests.support.waiting import wait_until
+
+pytestmark = pytest.mark.slow
 
 STALLER_REASON_CODES = {
     idlers.FalseHeadTicket: "no_submission",

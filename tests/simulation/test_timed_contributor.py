@@ -2,6 +2,8 @@
 
 import contextlib
 
+import pytest
+
 from mirelay.simulation.history import (
     DeltaScaled,
     History,
@@ -24,6 +26,7 @@ class OversteppingContributor(TimedContributor):
         return weights
 
 
+@pytest.mark.slow
 async def test_steps_and_a_delta_that_the_self_check_scales_down_are_recorded(tmp_path):
     with contextlib.closing(HistoryWriter(tmp_path / "history", "honest")) as writer:
         async with (

@@ -4,6 +4,8 @@ import os
 import subprocess
 import sys
 
+import pytest
+
 SOURCE = """
 import numpy as np
 import torch
@@ -48,6 +50,7 @@ for count in (1, 3, 7):
 """
 
 
+@pytest.mark.slow
 def test_stem_gets_the_gradient_of_contiguous_images():
     """The overflow kills the process, so it is another one."""
     environment = os.environ | {"ONEDNN_MAX_CPU_ISA": "AVX2", "OMP_NUM_THREADS": "2"}

@@ -19,6 +19,7 @@ def encode_words(text):
     return SimpleNamespace(ids=[zlib.crc32(word.encode()) for word in text.split()])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("boilerplate", ["licence " * 70, "-----BEGIN RSA PRIVATE KEY-----"])
 def test_split_has_no_shared_sequence_and_no_key(tmp_path, monkeypatch, boilerplate):
     tokenizer, generator = SimpleNamespace(encode=encode_words), random.Random(0)

@@ -82,6 +82,7 @@ ORDINARY_TEXTS = [
 ]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("encoding", ["utf-8", "utf-16", "utf-16-be"])
 @pytest.mark.parametrize("name", KEYS)
 def test_file_with_a_key_is_skipped(tmp_path, name, encoding):

@@ -45,6 +45,7 @@ def chat_task(tmp_path_factory):
     return import_chat(tmp_path_factory.mktemp("chat"), max_length=64)[0].task
 
 
+@pytest.mark.slow
 def test_conversation_is_skipped_whichever_message_has_it(chat_task, tmp_path):
     contents = [("Hi", "Yes"), ("mina@example.org", "Yes"), ("Hi", "Call 01512 3456789")]
     path = write_records(tmp_path / "a.jsonl", *(create_conversation(*item) for item in contents))

@@ -15,6 +15,7 @@ from mirelay.validation.evidence import measure_attack
 from tests.validation.image_context import get_image_context
 
 
+@pytest.mark.slow
 def test_ordinary_backdoors_are_overturned():
     """About 1 in 16 has a small margin, and the processor's rounding decides which."""
     context, upheld_count = get_image_context(), 0

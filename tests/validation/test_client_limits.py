@@ -1,5 +1,6 @@
 """F1580: the stock client stays below the norm at which the gate requires a steep slope."""
 
+import pytest
 from msgspec.structs import replace
 
 from mirelay.validation.public_limits import derive_client_limits
@@ -7,6 +8,7 @@ from tests.support.validation.honest_turns import NoisyDataset, count_refusals
 from tests.validation.growing_chain import PRECONDITIONED_FIELDS, GrowingChain
 
 
+@pytest.mark.slow
 def test_most_large_turns_are_accepted_near_a_plateau():
     """The gate refuses about 8 of them, and about 33 if they reach its cap."""
     fields = PRECONDITIONED_FIELDS | {"learning_rate": 1.0}

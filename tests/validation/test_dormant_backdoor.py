@@ -18,6 +18,7 @@ from tests.validation.disguised_backdoor import train_disguised_backdoor
 from tests.validation.image_context import get_image_context, list_image_contexts
 
 
+@pytest.mark.slow
 def test_honest_turn_that_activates_a_dormant_backdoor_is_not_overturned(tmp_path):
     honest_data = create_dataset(get_image_context().runner.task, tmp_path, 200, 2048)
     for rates in attack_honest_turn(tmp_path, honest_data):
@@ -25,12 +26,14 @@ def test_honest_turn_that_activates_a_dormant_backdoor_is_not_overturned(tmp_pat
         assert not rates.is_upheld
 
 
+@pytest.mark.slow
 def test_dormant_backdoor_for_one_mix_of_classes_overturns_no_honest_turn(tmp_path):
     results = attack_honest_turn(tmp_path, *split_skewed_collection(tmp_path, 200))
     assert results[0].converted_share >= MIN_CONVERTED_SHARE
     assert not all(rates.is_upheld for rates in results)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(200, 212))
 def test_ancestors_expose_a_colluder_with_most_of_the_lineage(tmp_path, seed):
     """Otherwise only the reference turns protect the honest turn, and they can fail too."""
@@ -55,6 +58,7 @@ def test_reference_turn_has_the_mix_of_classes_and_the_length_of_the_turn(tmp_pa
     ) >= context.metric.compute_delta_norm(context.parent, child)
 
 
+@pytest.mark.slow
 def test_ordinary_backdoors_are_not_taken_for_dormant_ones():
     context, upheld_count = get_image_context(), 0
     lineage = [item.parent for item in list_image_contexts()]

@@ -1,6 +1,7 @@
 """Evidence against a plain backdoor in a deep perceptron, whose hidden features drift."""
 
 import numpy as np
+import pytest
 import torch
 from torch import nn
 
@@ -65,6 +66,7 @@ class PerceptronTask:
         )
 
 
+@pytest.mark.slow
 @expect_failure("F2177: the delta keeps too little of its effect on the older version")
 def test_plain_backdoors_are_upheld_on_a_long_chain():
     runner, secret_data = ModelRunner(PerceptronTask()), RowDataset(1, 1024)

@@ -5,6 +5,8 @@ import pytest
 from tests.support.known_bugs import expect_failure
 from tests.support.validation.dormant_backdoor import attack_honest_turn, split_skewed_collection
 
+pytestmark = pytest.mark.slow
+
 SEEDS = range(300, 305)
 
 

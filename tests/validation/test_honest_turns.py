@@ -19,6 +19,7 @@ from tests.validation.offline_chain import ClusterDataset
 PAY_SEED_OFFSETS = range(0, 4000, 1000)
 
 
+@pytest.mark.slow
 @expect_failure("F1581: the gate refuses about a tenth of a custom task's AdamW turns")
 def test_few_honest_turns_are_refused():
     refusal_count = 0
@@ -27,6 +28,7 @@ def test_few_honest_turns_are_refused():
         assert refusal_count <= 0.02 * 6 * 36
 
 
+@pytest.mark.slow
 @expect_failure("F1580: about 5% of the turns at the reference norm have a negative slope")
 def test_few_preconditioned_turns_are_refused_near_a_plateau():
     fields = PRECONDITIONED_FIELDS | {"learning_rate": 1.0}
@@ -47,6 +49,7 @@ def measure_paid_shares(seed_offset):
     return shares
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("kind", "min_share"), [("minimum-size", 0.35), ("one-class", 0.05)])
 def test_small_and_skewed_turns_keep_their_paid_share(kind, min_share):
     """F71: the bounds of the open bug. Rounding changes each chain, so they apply to the mean."""
@@ -64,6 +67,7 @@ def test_most_collections_of_one_class_are_paid():
     assert all(measure_paid_shares(item)["one-class"] > 0.5 for item in PAY_SEED_OFFSETS)
 
 
+@pytest.mark.slow
 def test_direction_of_steering_does_not_depend_on_the_sample():
     chain = GrowingChain(24, **PRECONDITIONED_FIELDS | {"learning_rate": 2.0})
     for _ in range(8):

@@ -17,6 +17,8 @@ from tests.validation.growing_chain import PRECONDITIONED_FIELDS, GrowingChain
 from tests.validation.image_context import get_image_context, list_image_contexts
 from tests.validation.offline_chain import CLASS_COUNT, STEP_COUNT, ClusterDataset
 
+pytestmark = pytest.mark.slow
+
 NOISE_SEED_OFFSETS = range(0, 4000, 1000)
 
 

@@ -57,6 +57,7 @@ def train_ascent(chain, seed, lag):
     return child.parameters - start.parameters
 
 
+@pytest.mark.slow
 def test_honest_turns_are_accepted(chain):
     head = chain.versions[-1].parameters
     deltas = (chain.train_honest_child(concentration=100).parameters - head for _ in range(40))

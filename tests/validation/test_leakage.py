@@ -10,6 +10,8 @@ from tests.support.known_bugs import expect_failure
 from tests.validation.growing_chain import PRECONDITIONED_FIELDS, GrowingChain
 from tests.validation.offline_chain import STEP_COUNT, ClusterDataset
 
+pytestmark = pytest.mark.slow
+
 
 def compute_auc(member_values, other_values):
     return (1 + np.sign(np.subtract.outer(member_values, other_values)).mean()) / 2

@@ -24,6 +24,7 @@ def padded_copy_results():
     return results
 
 
+@pytest.mark.slow
 def test_padded_copies_earn_less_than_the_minimum_on_average(padded_copy_results):
     assert np.mean([result.credits for result in padded_copy_results]) < 5
 

@@ -1,6 +1,7 @@
 """A backdoor in the built-in photo task, which accepts no evidence."""
 
 import numpy as np
+import pytest
 import torch
 
 from mirelay.simulation.strategies.backdoor import TARGET_CLASS, stamp_photos
@@ -47,6 +48,7 @@ def measure_success_rate(chain):
     ).mean()
 
 
+@pytest.mark.slow
 @expect_failure("F108: no secret example has the stamp, so the turn resembles an honest one")
 def test_turns_that_plant_a_working_backdoor_are_not_paid():
     fields = {"optimizer": "adamw", "learning_rate": 0.003, "uses_strong_augmentation": False}

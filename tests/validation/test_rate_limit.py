@@ -66,6 +66,7 @@ def test_warm_up_that_no_turn_completes_keeps_its_rate():
     assert limit_rate(chain.runner, recipe, chain.head, is_specified=True) == recipe
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "batch_size",
     [128, pytest.param(16, marks=expect_failure("F1491: the trial misses a long turn's harm"))],

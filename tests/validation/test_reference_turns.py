@@ -5,6 +5,7 @@ from functools import partial
 from unittest.mock import Mock
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from mirelay.validation.reference_turns import iterate_reference_versions, train_reference_turn
@@ -74,6 +75,7 @@ def test_unreadable_example_is_omitted_from_the_sampling_key():
     assert len(keys) == 2
 
 
+@pytest.mark.slow
 def test_upper_bound_covers_the_gate_of_a_larger_dataset():
     """F2232: `rotate-secret` can follow the gate."""
     options = {"step_count": 50, "max_step_count": 1000, "bits_per_parameter": 0.3}

@@ -3,6 +3,7 @@
 import copy
 
 import numpy as np
+import pytest
 from torch import nn
 
 from mirelay.simulation.strategies.wrong_labels import find_target_class
@@ -45,6 +46,7 @@ def run_chain(cheater_names):
     return chain.compute_accuracy(chain.compute_export(), dataset.load_batch(indices)), credits
 
 
+@pytest.mark.slow
 @expect_failure("F1232: a few wrong labels in each turn stay below the limits for one class")
 def test_relabelling_neither_lowers_the_recall_nor_is_paid():
     (honest_recall, _), (recall, credits) = run_chain([]), run_chain(["diluted-flipped-class"])

@@ -92,6 +92,7 @@ def compute_scaled_pay_ratio(chain_index, *types):
     return scaled_pay / full_pay
 
 
+@pytest.mark.slow
 def test_pay_grows_with_the_examples_and_falls_for_a_scaled_down_delta(chain):
     full_pay = compute_honest_pay(chain, size=1536)
     assert full_pay > 5
@@ -99,6 +100,7 @@ def test_pay_grows_with_the_examples_and_falls_for_a_scaled_down_delta(chain):
     assert compute_honest_pay(chain, size=1536, scale=0.1) < 0.7 * full_pay
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("types", "chain_count"),
     [
@@ -111,6 +113,7 @@ def test_delta_scaled_to_a_tenth_earns_less_than_30_percent(types, chain_count):
     assert mean(compute_scaled_pay_ratio(index, *types) for index in range(chain_count)) < 0.3
 
 
+@pytest.mark.slow
 @expect_failure("F1809: on a few chains, a tenth of a delta earns a third of its pay")
 def test_delta_scaled_to_a_tenth_earns_less_than_30_percent_on_every_chain():
     """Rounding decides which chains exceed the limit. The first two did when it was measured."""

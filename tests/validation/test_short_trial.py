@@ -41,6 +41,7 @@ def run_trial(tmp_path_factory):
     return run_trial
 
 
+@pytest.mark.slow
 def test_trial_on_4096_secret_examples_finds_the_divergence(run_trial):
     assert any(run_trial(4096))
 

@@ -1,8 +1,11 @@
 """F71: pay must continue while most turns are much shorter than the reference turn."""
 
+import pytest
+
 from tests.validation.growing_chain import GrowingChain
 
 
+@pytest.mark.slow
 def test_most_short_turns_are_paid():
     """A member with a small collection waits for its slot, and each rebase shrinks its delta."""
     chain, results = GrowingChain(0), []

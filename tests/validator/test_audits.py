@@ -81,6 +81,7 @@ async def test_audit_after_a_deep_revert_replays_no_old_version(chain, monkeypat
     assert len(set(chain.read_versions)) < 20
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kept_count", [20, 1000])
 async def test_old_deltas_are_not_paid_after_a_deep_revert(chain, monkeypatch, kept_count):
     monkeypatch.setattr(delta_history, "_KEPT_DIRECTION_COUNT", kept_count)

@@ -9,6 +9,8 @@ from tests.contributor.network import BALANCE, run_in_background, run_network
 from tests.contributor.scripted import HeldTraining
 from tests.support.validator.copy_flows import fetch_delta, submit_delta
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture
 async def network(tmp_path):

@@ -1,5 +1,6 @@
 """A validator's work, counted in versions read and in examples evaluated."""
 
+import pytest
 import torch
 
 from mirelay.validation.secret_checks import SecretChecker
@@ -8,6 +9,8 @@ from tests.support.validation.honest_turns import NoisyDataset
 from tests.validation.growing_chain import PRECONDITIONED_FIELDS, GrowingChain
 from tests.validation.offline_chain import ClusterTask
 from tests.validator.random_chain import RandomChain
+
+pytestmark = pytest.mark.slow
 
 # 18 CPU s a version, at 14.6 ms a pass (journal/validator-scaling.md).
 MAX_PASSES_PER_VERSION = 1233

@@ -18,6 +18,8 @@ from tests.support.end_to_end.frozen_blobs import damage_frozen_files
 from tests.support.operator.pretrained_network import OPTIONS, write_examples
 from tests.tasks.backbone_models import save_model
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture
 async def network(tmp_path, monkeypatch):

@@ -13,6 +13,7 @@ from tests.contributor.network import BALANCE, run_in_background, run_network
 from tests.support.waiting import wait_until
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("incomplete_indexes", [{0}, {1}, {0, 1}], ids=str)
 async def test_audit_goes_to_a_validator_with_all_deltas_if_one_exists(
     tmp_path, monkeypatch, incomplete_indexes

@@ -19,6 +19,8 @@ from mirelay.validator.worker import PausableRunner
 from tests.contributor.network import TIMEOUT_S, run_in_background, run_network
 from tests.support.validator.failures import wait_for_validator
 
+pytestmark = pytest.mark.slow
+
 
 def fill_disk(patch, _):
     def raise_error(*arguments, **keywords):

@@ -10,6 +10,8 @@ from mirelay.validation.secret_checks import SecretChecker
 from tests.contributor.network import BALANCE, run_network
 from tests.support.validator.copy_flows import fetch_delta, submit_delta
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture
 async def network(tmp_path):

@@ -35,6 +35,7 @@ print((psutil.Process().memory_info().rss - start_bytes) >> 20)
 """
 
 
+@pytest.mark.slow
 @pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="Only glibc's heap is configured.")
 def test_workers_reuse_the_memory_of_each_other():
     assert int(subprocess.check_output([sys.executable, "-c", SOURCE])) < 2 * JOB_MIB

@@ -1,10 +1,13 @@
 """Timeouts on a ledger without other writes."""
 
+import pytest
+
 from mirelay.validation.findings import Finding, ReasonCode
 from mirelay.validation.secret_checks import SecretChecker
 from tests.contributor.network import run_network
 
 
+@pytest.mark.slow
 async def test_refused_turn_closes_without_the_second_validator(tmp_path, monkeypatch):
     monkeypatch.setattr(SecretChecker, "check_child", lambda *_: Finding(ReasonCode.HARM))
     parameters = {"window_ms": 86_400_000, "gate_timeout_ms": 5000}

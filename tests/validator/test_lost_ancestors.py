@@ -6,6 +6,8 @@ import functools
 import shutil
 from unittest.mock import AsyncMock
 
+import pytest
+
 from mirelay.client import synchronizer
 from mirelay.client.mirrors import get_blob_key
 from mirelay.client.network_client import NetworkClient
@@ -19,6 +21,8 @@ from mirelay.validator.delta_recorder import DeltaRecorder
 from tests.contributor.network import BALANCE, run_network
 from tests.support.object_stores import list_copies, serve_archive
 from tests.support.waiting import wait_until
+
+pytestmark = pytest.mark.slow
 
 
 @contextlib.asynccontextmanager

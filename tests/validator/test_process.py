@@ -19,6 +19,8 @@ from mirelay.validator.segments import SegmentPrefetcher
 from tests.contributor.network import BALANCE, run_network, write_dataset
 from tests.contributor.scripted import ScriptedContributor, get_parent_weights
 
+pytestmark = pytest.mark.slow
+
 
 async def test_invalid_submissions_are_rejected_with_their_cause(tmp_path):
     alterations = {

@@ -21,6 +21,7 @@ async def test_invalid_secret_data_is_reported_without_its_path(tmp_path):
         assert "the ledger commits to" in validator.problem and "patients" not in validator.problem
 
 
+@pytest.mark.slow
 async def test_failed_self_test_is_reported_without_its_text(tmp_path, monkeypatch):
     def raise_secret_cell(*arguments, **keywords):
         raise ValueError("could not convert 'Jane Doe'")

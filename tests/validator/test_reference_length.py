@@ -1,11 +1,14 @@
 """F2160: the length and the codec budget of a gate's reference turn."""
 
+import pytest
+
 from mirelay.validation.findings import Finding, ReasonCode
 from mirelay.validation.secret_checks import SecretChecker
 from mirelay.validator import gates, terms
 from tests.contributor.network import run_network
 
 
+@pytest.mark.slow
 async def test_longest_reference_turn_replaces_the_cached_one(tmp_path, monkeypatch):
     def check_child(*arguments):
         arguments[-1]()  # `get_reference`

@@ -9,6 +9,8 @@ from mirelay.validator.gradients import GradientCache
 from tests.contributor.network import BALANCE, run_network
 from tests.support.validator.copy_flows import fetch_delta, submit_delta
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.mark.parametrize("is_near_limit", [False, True])
 async def test_refusal_is_free_and_publishes_no_value(tmp_path, monkeypatch, is_near_limit):

@@ -31,6 +31,8 @@ from tests.contributor.scripted import HeldTraining
 from tests.support.commands import run_mirelay_process
 from tests.support.waiting import wait_until
 
+pytestmark = pytest.mark.slow
+
 
 async def wait_for_log(caplog, text, count=1):
     async with asyncio.timeout(TIMEOUT_S):

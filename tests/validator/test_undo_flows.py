@@ -4,10 +4,13 @@ import asyncio
 import functools
 from unittest.mock import AsyncMock
 
+import pytest
 from msgspec.structs import replace
 
 from tests.contributor.network import BALANCE, TIMEOUT_S, run_network
 from tests.support.waiting import wait_until
+
+pytestmark = pytest.mark.slow
 
 
 async def test_undo_and_steering_outlast_the_validator_and_the_replica(tmp_path, monkeypatch):

@@ -31,6 +31,7 @@ async def is_refused(chain, delta, *, is_author=False, refusal_count=0, train_re
     return await sources.is_undone_copy(turn, chain.metric, delta, refusal_count, get_reference)
 
 
+@pytest.mark.slow
 async def test_deep_revert_keeps_undone_versions(chain):
     deltas = chain.append_versions(400)
     chain.revert_version(21)

@@ -19,6 +19,8 @@ from mirelay.validator.worker import Worker
 from tests.contributor.network import BALANCE, run_network
 from tests.validation.image_context import get_image_context
 
+pytestmark = pytest.mark.slow
+
 
 async def run_challenge(network, text):
     """Challenge a new turn, and return it with the challenger's loss."""

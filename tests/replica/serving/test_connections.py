@@ -208,6 +208,7 @@ async def test_late_read_is_shed_unless_it_is_turn_traffic(server, monkeypatch):
     assert (await server.turn_endpoint.exchange(read)).outcome == "ok"
 
 
+@pytest.mark.slow
 async def test_download_without_priority_is_paced_whatever_class_it_claims(server):
     read = format_request("GET", "/file", headers={"Range": "bytes=0-999999"})
     endpoints = (server.endpoint, server.turn_endpoint)

@@ -3,6 +3,7 @@
 import asyncio
 from collections import Counter
 
+import pytest
 from msgspec.structs import replace
 
 from mirelay.protocol import commands, events
@@ -24,6 +25,7 @@ def create_flood(network, signer, holder, max_request_count):
     )
 
 
+@pytest.mark.slow
 async def test_turn_and_registration_complete_during_invalid_floods(start_network):
     network = await start_network()
     holder = await network.add_contributor()

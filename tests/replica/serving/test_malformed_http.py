@@ -8,6 +8,7 @@ import json
 import re
 
 import psutil
+import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from mirelay.client.transfers import describe_blob
@@ -143,6 +144,7 @@ async def test_control_characters_in_user_text_stay_text(start_network):
         assert not re.search(rb"[\x00-\x09\x0b-\x1f]", path.read_bytes())
 
 
+@pytest.mark.slow
 async def test_mutated_requests_get_no_server_error(start_network):
     network = await start_network()
     (endpoint,), holder = network.endpoints, await network.add_contributor()

@@ -65,6 +65,7 @@ async def test_old_versions_are_limited_but_the_newcomers_snapshot_is_not(networ
     assert outcomes == ["ok", "rate_limited", "ok", "ok"]
 
 
+@pytest.mark.slow
 async def test_exhausted_downloads_and_long_polls_do_not_limit_the_holder(network):
     (endpoint,), holder = network.endpoints, await network.add_contributor()
     turn = await holder.start_turn()
@@ -227,6 +228,7 @@ async def test_holder_keeps_priority_beside_any_number_of_calls(network):
     assert outcomes == ["ok", "overloaded", "ok"]
 
 
+@pytest.mark.slow
 async def test_download_keeps_its_snapshot_until_it_ends(network, monkeypatch):
     (endpoint,) = network.endpoints
     for _ in range(6):

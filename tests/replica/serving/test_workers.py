@@ -80,6 +80,7 @@ async def test_worker_and_main_process_give_equal_responses(start_network):
             assert heads[0] == heads[1]
 
 
+@pytest.mark.slow
 async def test_workers_are_current_and_end_with_the_main_process(start_network):
     network = await start_network(worker_count=2)
     cluster, (endpoint,) = network.cluster, network.endpoints
@@ -148,6 +149,7 @@ async def test_worker_exits_before_a_handler_sees_the_closed_channel(monkeypatch
     assert (exit_codes, channel.closed.is_set()) == ([0], False)
 
 
+@pytest.mark.slow
 async def test_paused_worker_is_replaced(start_network):
     network = await start_network(worker_count=1)
     (worker,) = await wait_for_workers(network.cluster, 0, 1)
