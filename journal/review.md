@@ -36,3 +36,23 @@ The token is in the path, because a cookie would reach every other port of the m
 
 With 20,000 CIFAR-10 photos, half of them unlabelled, on three busy cores, the first start took 24 s and the second 5 s. Four exclusions of 96 photos
 showed in Chromium after 0.19 to 0.27 s, while the scan and the suggestions ran. Photos from a camera take longer to index, which was not measured here.
+
+## Keys typed ahead
+
+An independent, model-run test of 0.5.0 typed at 30 to 120 ms a key. In 3 of 3 runs labels landed on the next photo, because each decision reloaded the
+list, and another tab or an arriving suggestion had changed it. A second tab overwrote labels, and "Exclude this album (76 in this view)" excluded 115 photos.
+
+| Option | Failure |
+|---|---|
+| Reload, and keep the focus by key (0.5.0) | The focused photo can be gone, and its neighbours change. The user has already read the next three cards. |
+| Reload only while no card has the focus (the polls of 0.5.0) | She reads a card, the poll replaces it, and her first arrow key follows. |
+| Append new cards behind the remaining ones | A repeated "A, X" excludes photos that nobody has seen. |
+| **No response changes the cards** | Chosen. It costs one key, U, when suggestions arrive. The status line and the button's color ask for it. |
+
+A page is an offset, and the next one starts behind the remaining cards, since decided ones have left the list. After the last card the focus goes nowhere,
+so surplus keys do nothing.
+
+Each decision also carries what was shown: a photo's size, modification time and label, or an album's number of items in all views. The server refuses it if that
+differs, which replaces the special case for confirmations. It also covers a file that a camera has replaced under the same name. The change time is left out, because a rename alters it.
+
+`tests/contributor/test_review_keyboard.py` drives Chromium.

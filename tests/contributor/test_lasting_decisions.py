@@ -14,7 +14,7 @@ from PIL import Image
 from mirelay.cli.data_selection import confirm_selection
 from mirelay.cli.sessions import Session
 from mirelay.contributor.decision_contents import read_photo_id
-from mirelay.contributor.review.session import Decision, DecisionError, Query
+from mirelay.contributor.review.session import Decision, DecisionError, Query, ShownItem
 from mirelay.contributor.selections import get_record_key
 from mirelay.contributor.state import StateDirectory
 from mirelay.contributor.submission import SelfCheckError
@@ -189,10 +189,11 @@ async def test_label_follows_its_photo(workspace, root):
 async def test_stale_suggestion_replaces_no_label(workspace, root):
     write_photos(root / "Camera", [4])
     session = await workspace.open_review()
-    (key,) = list_keys(session, "unlabelled").values()
-    session.apply_decision(Decision(labels={key: "dog"}))
-    with pytest.raises(DecisionError, match="already has the label dog"):
-        session.apply_decision(Decision(labels={key: "cat"}, is_confirmation=True))
+    (item,) = session.create_page(Query("unlabelled"))["items"]
+    shown_items = {(key := item["key"]): ShownItem(item["file_version"], "")}
+    session.apply_decision(Decision(labels={key: "dog"}, shown_items=shown_items))
+    with pytest.raises(DecisionError, match="now has the label dog"):
+        session.apply_decision(Decision(labels={key: "cat"}, shown_items=shown_items))
     assert workspace.list_labels()["Camera/4.jpg"] == 1
 
 

@@ -130,6 +130,7 @@ async def test_page_labels_and_excludes_by_keyboard(tmp_path, page):
             await page.keyboard.press(key)
         await expect(page.get_by_role("button", name=expected_tab)).to_be_visible()
 
+    page.on("dialog", lambda dialog: dialog.accept())
     page.on("request", lambda request: urls.append(request.url))
     async with serve_review(session) as url:
         await page.goto(url)

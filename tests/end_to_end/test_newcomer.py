@@ -131,6 +131,9 @@ async def test_three_commands_lead_to_a_paid_turn(
         command = program_path, "review", data_path, "--no-browser", *options
         async with start_process(*command) as process:
             await page.goto((await process.stdout.readline()).split()[1].decode())
+            await expect(page.locator(".item").first).to_be_visible()
+            await expect(page.get_by_role("status")).not_to_contain_text("without a suggestion")
+            await page.keyboard.press("u")
             await expect(page.locator(".item strong")).to_contain_text(["?"] * PHOTOS_PER_CLASS)
             await save_screenshots(page, tmp_path / "review")
             await label_albums(page)

@@ -1,22 +1,27 @@
+// Only an action of the user adds, removes or reorders cards. A response never does, unless the
+// user has asked for another list (journal/review.md).
+
 const POLL_INTERVAL_MS = 1000;
 const VIEWS = {
   used: ["Used", "Turns train the public model on these, each once. This page sends nothing elsewhere, and changes no file."],
   unlabelled: ["Unlabelled", "These are not used until you label them. The model's suggestions can be wrong."],
   excluded: ["Excluded", "These are never used. A turn that was already submitted cannot be taken back."],
 };
-const SHORTCUTS = { a: "select-all", x: "exclude", r: "restore", c: "confirm", p: "previous", n: "next" };
+const TRAINED_NOTE = "A turn has used this. An exclusion cannot undo that.";
+const SHORTCUTS = { a: "select-all", x: "exclude", r: "restore", c: "confirm", u: "refresh", p: "previous", n: "next" };
 
 const getElement = (id) => document.getElementById(id);
 const listCheckboxes = () => [...getElement("items").querySelectorAll("input")];
-const listSelected = () => listCheckboxes().filter((box) => box.checked).map((box) => box.item);
-const listSelectedKeys = () => listSelected().map((item) => item.key);
+const listSelected = () => listCheckboxes().filter((box) => box.checked);
+const formatCount = (count) => count.toLocaleString("en");
 
-let query = { view: "used", album: null, label: null, page: 0 };
+let query = { view: "used", album: null, label: null, offset: 0 };
 let latestPage = null;
+let loadedCount = null; // The cards that `query` gave, including removed ones. Null while loading.
 let requestCount = 0;
 let decisionQueue = Promise.resolve();
 let pendingDecisionCount = 0;
-let renderedView = null;
+let lastFocusedBox = null;
 
 function createElement(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
@@ -33,7 +38,7 @@ async function postRequest(path, body) {
 }
 
 function createCard(item) {
-  const src = `media/${item.key}`;
+  const src = `media/${item.key}?${item.file_version}`; // A replaced file must not show the cached image.
   const media = {
     "image/jpeg": () => createElement("img", { loading: "lazy", alt: "", src }),
     "audio/wav": () => createElement("audio", { controls: true, preload: "none", src }),
@@ -45,7 +50,7 @@ function createCard(item) {
     createElement("input", { type: "checkbox", item }),
     createElement("strong", {}, item.label && query.view === "unlabelled" ? `${item.label}?` : item.label),
     createElement("small", {}, item.name),
-    item.is_trained ? createElement("small", {}, "A turn has used this. An exclusion cannot undo that.") : "",
+    createElement("small", { className: "trained" }, item.is_trained ? TRAINED_NOTE : ""),
     item.text && createElement("p", { dir: "auto" }, item.text),
   );
 }
@@ -57,11 +62,12 @@ function renderFilter(id, title, entries) {
 }
 
 function renderControls() {
-  const { counts, class_names, status, pending_count, page_count } = latestPage;
-  const selected = listSelected();
+  if (!latestPage) return;
+  const { counts, class_names, status, pending_count, album_size, item_count } = latestPage;
+  const [boxes, selected] = [listCheckboxes(), listSelected()];
   for (const button of document.querySelectorAll("[data-view]")) {
     const { view } = button.dataset;
-    button.textContent = `${VIEWS[view][0]} ${counts[view].toLocaleString("en")}`;
+    button.textContent = `${VIEWS[view][0]} ${formatCount(counts[view])}`;
     button.ariaPressed = view === query.view;
     button.hidden = view === "unlabelled" && !class_names.length;
   }
@@ -71,73 +77,94 @@ function renderControls() {
   getElement("confirm").hidden = query.view !== "unlabelled";
   getElement("remove-label").hidden = query.view !== "used";
   getElement("labelling").hidden = query.view === "excluded" || !class_names.length;
-  getElement("exclude-album").hidden = query.album === null;
-  const albumCount = latestPage.albums.find(([key]) => key === query.album)?.[2] ?? 0;
-  getElement("exclude-album").textContent = `Exclude this album (${albumCount.toLocaleString("en")} in this view)`;
-  for (const id of ["exclude", "restore", "confirm", "apply-label", "remove-label"]) getElement(id).disabled = !selected.length;
-  getElement("previous").disabled = query.page === 0;
-  getElement("next").disabled = query.page + 1 >= page_count;
-  getElement("page").textContent = `Page ${query.page + 1} of ${page_count}`;
-  const pending = pending_count ? `Photos without a suggestion yet: ${pending_count.toLocaleString("en")}.` : "";
-  const text = `${selected.length} selected. ${pendingDecisionCount ? "Saving…" : status} ${pending}`;
+  getElement("exclude-album").hidden = loadedCount === null || !latestPage.albums.some(([key]) => key === query.album);
+  getElement("exclude-album").textContent = `Exclude this album (${formatCount(album_size)} in all views)`;
+  getElement("previous").disabled = loadedCount === null || query.offset === 0;
+  getElement("next").disabled = loadedCount === null || query.offset + boxes.length >= item_count;
+  const range = `${formatCount(query.offset + 1)} to ${formatCount(query.offset + boxes.length)}`;
+  getElement("page").textContent = `${boxes.length ? range : 0} of ${formatCount(item_count)}`;
+  const isOutdated = !pendingDecisionCount && isListOutdated(boxes);
+  getElement("refresh").classList.toggle("suggested", isOutdated);
+  const text = [
+    `${selected.length} selected.`,
+    pendingDecisionCount ? "Saving…" : status,
+    isOutdated ? "The list has changed. Update it to see that." : "",
+    pending_count ? `Photos without a suggestion yet: ${formatCount(pending_count)}.` : "",
+  ].join(" ");
   if (getElement("status").textContent !== text) getElement("status").textContent = text;
 }
 
-// A poll must not move the cards while the user works with them.
-async function loadPage(isPoll = false) {
-  const requestNumber = isPoll ? requestCount : ++requestCount;
+// Cards that merely follow the remaining ones are on the next page.
+function isListOutdated(boxes) {
+  const isDifferent = ({ item }, index) =>
+    ["key", "label", "file_version"].some((field) => item[field] !== latestPage.items[index]?.[field]);
+  const hasNewItems = latestPage.items.length > (boxes.length && loadedCount);
+  return loadedCount !== null && (hasNewItems || boxes.some(isDifferent));
+}
+
+// Return null if a later query or decision has made the response obsolete.
+async function fetchPage() {
+  const requestNumber = requestCount;
+  await decisionQueue;
   const page = await postRequest("items", query);
-  if (requestNumber !== requestCount || pendingDecisionCount) return; // The last decision reloads.
-  if (!isPoll && !page.items.length && (query.label ?? query.album) !== null) {
-    return changeQuery(query.label === null ? { album: null } : { label: null });
-  }
-  const checkboxes = listCheckboxes();
-  const focusIndex = checkboxes.indexOf(document.activeElement);
-  const isInUse = listSelected().length || focusIndex >= 0 || document.querySelector(".item:hover");
-  const isChanged = JSON.stringify(page.items) !== JSON.stringify(checkboxes.map((box) => box.item));
-  if (!isPoll || (isChanged && !isInUse)) {
-    query.page = page.page;
-    const selectedKeys = new Set(renderedView === query.view ? listSelectedKeys() : []);
-    const focusedKey = checkboxes[focusIndex]?.item.key;
-    renderedView = query.view;
-    getElement("items").replaceChildren(...page.items.map(createCard));
-    for (const box of listCheckboxes()) box.checked = selectedKeys.has(box.item.key);
-    getElement("class-names").replaceChildren(...page.class_names.map((name) => new Option(name)));
-    const focusedBox = listCheckboxes().find((box) => box.item.key === focusedKey);
-    (focusedBox ?? listCheckboxes()[Math.min(focusIndex, page.items.length - 1)])?.focus();
-  }
-  if (!isPoll || !document.activeElement.matches("select")) {
+  if (requestNumber !== requestCount) return null;
+  latestPage = page;
+  if (loadedCount === null || !document.activeElement.matches("select")) {
     renderFilter("album", "All albums", page.albums);
     renderFilter("label", query.view === "unlabelled" ? "All suggestions" : "All classes", page.labels);
   }
-  latestPage = page;
+  return page;
+}
+
+async function changeQuery(changes) {
+  query = { ...query, offset: 0, ...changes };
+  loadedCount = null;
+  requestCount++;
+  getElement("items").replaceChildren(); // Keys that are typed ahead find no card.
+  scrollTo(0, 0);
+  const page = await fetchPage();
+  if (!page) return;
+  if (!page.items.length && (query.label ?? query.album) !== null) {
+    return changeQuery(query.label === null ? { album: null } : { label: null });
+  }
+  query.offset = page.offset;
+  loadedCount = page.items.length;
+  getElement("items").replaceChildren(...page.items.map(createCard));
+  getElement("class-names").replaceChildren(...page.class_names.map((name) => new Option(name)));
   renderControls();
 }
 
-function changeQuery(changes) {
-  query = { ...query, page: 0, ...changes };
-  getElement("items").replaceChildren(); // If the request fails, no card stays under another title.
-  scrollTo(0, 0);
-  return loadPage();
+async function updateStatus() {
+  if (loadedCount === null || pendingDecisionCount) return;
+  const page = await fetchPage();
+  if (!page) return;
+  const trainedKeys = new Set(page.items.filter((item) => item.is_trained).map((item) => item.key));
+  for (const box of listCheckboxes().filter(({ item }) => trainedKeys.has(item.key))) {
+    box.parentElement.querySelector(".trained").textContent = TRAINED_NOTE;
+  }
+  renderControls();
+}
+
+function getSelection() {
+  const boxes = listSelected();
+  if (!boxes.length) throw new Error("Nothing is selected, so nothing was changed. Space selects a card.");
+  return boxes;
 }
 
 // The cards change at once, so that the next key applies to what the user sees.
-function releaseSelectedCards(keys, staysInView) {
-  const checkboxes = listCheckboxes();
-  const decided = checkboxes.filter((box) => keys.includes(box.item.key));
-  const index = checkboxes.indexOf(checkboxes.includes(document.activeElement) ? document.activeElement : decided.at(-1));
-  for (const box of decided) {
+function releaseCards(decidedBoxes, staysInView) {
+  const boxes = listCheckboxes();
+  const index = boxes.indexOf(lastFocusedBox?.isConnected ? lastFocusedBox : decidedBoxes.at(-1));
+  for (const box of decidedBoxes) {
     box.checked = false;
-    if (!staysInView) box.closest(".item").remove();
+    if (!staysInView) box.parentElement.remove();
   }
-  if (index < 0) return;
-  (checkboxes.slice(index).find((box) => box.isConnected) ?? listCheckboxes().at(-1))?.focus();
+  document.activeElement.blur();
+  boxes.slice(index).find((box) => box.isConnected)?.focus();
 }
 
 // Decisions are sent in order. The message of a failed one stays until the page is reloaded.
-function sendDecision(decision, keys = [], staysInView = false) {
-  const names = listSelected().filter((item) => keys.includes(item.key)).map((item) => item.name);
-  releaseSelectedCards(keys, staysInView);
+async function sendDecision(decision, subject, onRefusal = () => {}) {
   pendingDecisionCount++;
   requestCount++;
   getElement("error").textContent = "";
@@ -145,29 +172,48 @@ function sendDecision(decision, keys = [], staysInView = false) {
   decisionQueue = decisionQueue
     .then(() => postRequest("decisions", decision))
     .catch((error) => {
-      const subject = names.length > 3 ? `${names[0]} and ${names.length - 1} more` : names.join(", ") || "the album";
       getElement("refusals").append(createElement("li", {}, `Not saved for ${subject}: ${error.message}`));
-    });
-  return decisionQueue.then(() => --pendingDecisionCount || loadPage());
+      onRefusal();
+    })
+    .then(() => pendingDecisionCount--);
+  await decisionQueue;
+  await updateStatus();
+}
+
+function decideCards(boxes, decision, staysInView = false) {
+  const items = boxes.map((box) => box.item);
+  const shownItems = items.map(({ key, file_version, label }) => [key, { file_version, label: query.view === "used" ? label : "" }]);
+  if (query.view !== "excluded") decision.shown_items = Object.fromEntries(shownItems);
+  const subject = items.length > 3 ? `${items[0].name} and ${items.length - 1} more` : items.map((item) => item.name).join(", ");
+  releaseCards(boxes, staysInView);
+  if (staysInView) for (const box of boxes) showLabel(box, decision.labels[box.item.key], false);
+  return sendDecision(decision, subject, () => boxes.forEach((box, index) => showLabel(box, items[index].label, true)));
+}
+
+function showLabel(box, label, isRefused) {
+  box.item = { ...box.item, label };
+  box.parentElement.querySelector("strong").textContent = isRefused ? "Not saved" : label;
+  box.parentElement.classList.toggle("refused", isRefused);
 }
 
 function sendKeys(field) {
-  const keys = listSelectedKeys();
-  return sendDecision({ [field]: keys }, keys);
+  const boxes = getSelection();
+  return decideCards(boxes, { [field]: boxes.map((box) => box.item.key) });
 }
 
-function sendLabels(getLabel, isConfirmation = false) {
-  const labels = Object.fromEntries(listSelected().map((item) => [item.key, getLabel(item)]).filter(([, label]) => label));
-  const keys = Object.keys(labels);
-  const missingCount = listSelected().length - keys.length;
-  const result = sendDecision({ labels, is_confirmation: isConfirmation }, keys, query.view === "used");
+function sendLabels(boxes, getLabel, staysInView = false) {
+  const labels = Object.fromEntries(boxes.map(({ item }) => [item.key, getLabel(item)]));
+  return decideCards(boxes, { labels }, staysInView);
+}
+
+function confirmSuggestions() {
+  const selected = getSelection();
+  const boxes = selected.filter((box) => box.item.label);
+  const missingCount = selected.length - boxes.length;
+  for (const box of selected) box.checked = false; // The next decision must not include them.
+  const result = boxes.length ? sendLabels(boxes, (item) => item.label) : renderControls();
   if (missingCount) getElement("error").textContent = `Selected photos without a suggestion, which stay unlabelled: ${missingCount}.`;
   return result;
-}
-
-function removeLabels() {
-  const keys = listSelectedKeys();
-  return sendDecision({ labels: Object.fromEntries(keys.map((key) => [key, ""])) }, keys);
 }
 
 async function submitLabel(event) {
@@ -175,8 +221,19 @@ async function submitLabel(event) {
   const text = getElement("class-name").value.trim().toLowerCase();
   const matches = latestPage.class_names.filter((name) => name.toLowerCase().startsWith(text));
   const name = matches.length === 1 ? matches[0] : matches.find((item) => item.toLowerCase() === text);
+  if (!listSelected().length) leaveClassInput();
+  const boxes = getSelection();
   if (!name) throw new Error(`${matches.length} classes start with "${text}". Choose one from the list.`);
-  await sendLabels(() => name);
+  // With a class filter, a photo of another class belongs to another list.
+  await sendLabels(boxes, () => name, query.view === "used" && (query.label ?? name) === name);
+}
+
+function excludeAlbum() {
+  const { album_size: size, albums } = latestPage;
+  const name = albums.find(([key]) => key === query.album)[1];
+  if (!confirm(`Exclude all ${formatCount(size)} items of ${name}, labelled or not, and any that are added to it later?`)) return;
+  const decision = { excluded_album: query.album, shown_album_size: size };
+  return Promise.all([sendDecision(decision, name), changeQuery({ album: null, label: null })]);
 }
 
 function toggleAll() {
@@ -185,7 +242,19 @@ function toggleAll() {
   renderControls();
 }
 
+function enterClassInput() {
+  if (!listSelected().length && listCheckboxes().includes(document.activeElement)) document.activeElement.click();
+  getElement("class-name").focus();
+  getElement("class-name").select();
+}
+
+function leaveClassInput() {
+  getElement("class-name").blur();
+  lastFocusedBox?.focus();
+}
+
 function handleKey(event) {
+  if (event.key === "Escape" && event.target.matches("#class-name")) return leaveClassInput();
   if (event.ctrlKey || event.metaKey || event.altKey || event.target.matches("select, audio, #class-name")) return;
   const columnCount = getComputedStyle(getElement("items")).gridTemplateColumns.split(" ").length;
   const offset = { ArrowLeft: -1, ArrowRight: 1, ArrowUp: -columnCount, ArrowDown: columnCount }[event.key];
@@ -193,9 +262,8 @@ function handleKey(event) {
   if (offset) {
     const index = listCheckboxes().indexOf(document.activeElement);
     listCheckboxes()[index < 0 ? 0 : index + offset]?.focus();
-  } else if (key === "l") {
-    getElement("class-name").focus();
-    getElement("class-name").select();
+  } else if (key === "l" && !getElement("labelling").hidden) {
+    enterClassInput();
   } else if (SHORTCUTS[key] && !getElement(SHORTCUTS[key]).hidden) {
     getElement(SHORTCUTS[key]).click();
   } else {
@@ -207,14 +275,16 @@ function handleKey(event) {
 const ACTIONS = {
   "select-all": toggleAll,
   exclude: () => sendKeys("excluded_keys"),
-  "exclude-album": () => sendDecision({ excluded_album: query.album }),
+  "exclude-album": excludeAlbum,
   restore: () => sendKeys("restored_keys"),
-  confirm: () => sendLabels((item) => item.label, true),
-  "remove-label": removeLabels,
-  previous: () => changeQuery({ page: query.page - 1 }),
-  next: () => changeQuery({ page: query.page + 1 }),
+  confirm: confirmSuggestions,
+  "remove-label": () => sendLabels(getSelection(), () => ""),
+  refresh: () => changeQuery({ offset: query.offset }),
+  previous: () => changeQuery({ offset: Math.max(query.offset - latestPage.page_size, 0) }),
+  // The decided cards have left the list, so the next page starts after the remaining ones.
+  next: () => changeQuery({ offset: query.offset + listCheckboxes().length }),
 };
-for (const [id, action] of Object.entries(ACTIONS)) getElement(id).onclick = action;
+for (const [id, action] of Object.entries(ACTIONS)) getElement(id).onclick = async () => action();
 for (const button of document.querySelectorAll("[data-view]")) {
   button.onclick = () => changeQuery({ view: button.dataset.view, album: null, label: null });
 }
@@ -222,6 +292,9 @@ for (const id of ["album", "label"]) {
   getElement(id).onchange = (event) => changeQuery({ [id]: event.target.value || null });
 }
 getElement("items").onchange = renderControls;
+getElement("items").addEventListener("focusin", (event) => {
+  lastFocusedBox = event.target.closest(".item").querySelector("input");
+});
 getElement("labelling").onsubmit = submitLabel;
 addEventListener("keydown", handleKey);
 addEventListener("beforeunload", (event) => {
@@ -232,7 +305,7 @@ addEventListener("unhandledrejection", (event) => {
   getElement("error").textContent = event.reason.message;
 });
 
-loadPage().then(() => {
-  setInterval(() => loadPage(true), POLL_INTERVAL_MS);
-  if (!latestPage.counts.used && latestPage.counts.unlabelled) return changeQuery({ view: "unlabelled" });
+postRequest("items", query).then(({ counts }) => {
+  setInterval(updateStatus, POLL_INTERVAL_MS);
+  return changeQuery({ view: !counts.used && counts.unlabelled ? "unlabelled" : "used" });
 });

@@ -57,7 +57,14 @@ class Query(Message, frozen=True):
     view: Literal["used", "unlabelled", "excluded"] = "used"
     album: bytes | None = None
     label: str | None = None
-    page: Annotated[int, msgspec.Meta(ge=0)] = 0
+    offset: Annotated[int, msgspec.Meta(ge=0)] = 0
+
+
+class ShownItem(Message, frozen=True):
+    """An item as the page displayed it when the user decided."""
+
+    file_version: str
+    label: str  # Empty for an unlabelled photo, also if it has a suggestion.
 
 
 class Decision(Message, frozen=True):
@@ -65,7 +72,9 @@ class Decision(Message, frozen=True):
     excluded_album: bytes = b""
     restored_keys: frozenset[str] = frozenset()
     labels: dict[str, str] = msgspec.field(default_factory=dict)  # By key. "" removes one.
-    is_confirmation: bool = False  # `labels` are suggestions, which replace no label.
+    # The decision is refused if these differ from the current state.
+    shown_items: dict[str, ShownItem] = msgspec.field(default_factory=dict)  # By key.
+    shown_album_size: int | None = None
 
 
 class ReviewSession:
@@ -135,8 +144,7 @@ class ReviewSession:
         items = [item for item in items if query.label in (None, self._get_label(item))]
         if query.view == "unlabelled":
             items.sort(key=self._rank_suggestion)
-        page_count = max(1, -(-len(items) // PAGE_SIZE))
-        page = min(query.page, page_count - 1)
+        offset = query.offset if query.offset < len(items) else max(len(items) - PAGE_SIZE, 0)
         return {
             "status": self._status,
             "class_names": self._class_names,
@@ -144,18 +152,21 @@ class ReviewSession:
             "pending_count": sum(item.path not in self.suggestions for item in views["unlabelled"]),
             "albums": [(key, _decode_path(key), count) for key, count in sorted(albums.items())],
             "labels": [(name, name, count) for name, count in sorted(labels.items())],
-            "page": page,
-            "page_count": page_count,
+            "album_size": len(self._list_album_keys(query.album)) if query.album else 0,
+            "offset": offset,
+            "page_size": PAGE_SIZE,
+            "item_count": len(items),
             "items": [
                 {
                     "key": _get_key(item),
                     "name": _decode_path(self._find_current_path(item, query)),
                     "is_trained": not self._trained_ids.isdisjoint(item.ids),
                     "label": "" if query.view == "excluded" else self._get_label(item),
+                    "file_version": _get_file_version(item.stamp),
                     "text": item.text,
                     "media_type": item.media_type,
                 }
-                for item in items[page * PAGE_SIZE :][:PAGE_SIZE]
+                for item in items[offset : offset + PAGE_SIZE]
             ],
         }
 
@@ -169,12 +180,9 @@ class ReviewSession:
         """Raise `KeyError`, and change nothing, if it names an unknown item or class."""
         if unknown_names := set(decision.labels.values()).difference(self._class_names, [""]):
             raise KeyError(min(unknown_names))
+        self._require_shown_state(decision)
         items, labels = dict(self.items), dict[bytes, Label]()
         for key, name in decision.labels.items():
-            if decision.is_confirmation and items[key].is_used and items[key].label != name:
-                raise DecisionError(
-                    f"{_decode_path(items[key].path)} already has the label {items[key].label}."
-                )
             if not (name or items[key].has_own_label):
                 raise DecisionError(
                     f"{_decode_path(items[key].path)} has only its directory's class."
@@ -186,11 +194,11 @@ class ReviewSession:
                 photo_id = read_photo_id(self._root / os.fsdecode(file.path))
                 labels[file.path] = create_label(name, file.stamp, photo_id)
             label = labels.get(item.path)
-            if label is None or label.stamp.split()[0] != item.stamp.split()[0]:  # The sizes.
+            if label is None or _get_file_version(label.stamp) != _get_file_version(item.stamp):
                 raise DecisionError(f"{_decode_path(item.path)} has changed, or no longer exists.")
         exclusions = [self._create_exclusion(items.pop(key)) for key in decision.excluded_keys]
         if album := decision.excluded_album:
-            keys = [key for key, item in items.items() if _is_in_album(item, album)]
+            keys = [key for key in self._list_album_keys(album) if key in items]
             contents = (_get_contents(items.pop(key)) for key in keys)
             exclusions.append(Exclusion(album, frozenset()).add_contents(*contents))
         if decision.restored_keys:
@@ -202,6 +210,23 @@ class ReviewSession:
         self._exclusions = self._load_exclusions()
         self.items, self._status = items, "Saved. Checking the files…"
         self._is_outdated.set()
+
+    def _require_shown_state(self, decision: Decision) -> None:
+        for key, shown in decision.shown_items.items():
+            if (item := self.items.get(key)) is None:
+                raise DecisionError("An item was excluded, moved or edited since it was shown.")
+            name, label = _decode_path(item.path), item.label if item.is_used else ""
+            if shown.file_version != _get_file_version(item.stamp):
+                raise DecisionError(f"{name} has changed since it was shown.")
+            if label not in (shown.label, decision.labels.get(key, label)):
+                raise DecisionError(f"{name} now has the label {label or '(none)'}.")
+        if decision.shown_album_size is not None:
+            size = len(self._list_album_keys(decision.excluded_album))
+            if size != decision.shown_album_size:
+                raise DecisionError(f"It now has {size} items, not {decision.shown_album_size}.")
+
+    def _list_album_keys(self, album: bytes) -> list[str]:
+        return [key for key, item in self.items.items() if _is_in_album(item, album)]
 
     def _create_exclusion(self, item: Item) -> Exclusion:
         exclusion = _get_contents(item)
@@ -292,6 +317,11 @@ class ReviewSession:
 def _get_key(item: Item | Exclusion) -> str:
     """An edit can move another record to the same line, so a record's key includes its content."""
     return item.path.hex() + (min(item.ids, default=b"").hex() if _is_record(item) else "")
+
+
+def _get_file_version(stamp: str) -> str:
+    """Return the size and the modification time. A rename also changes the rest of `stamp`."""
+    return " ".join(stamp.split()[:2])
 
 
 def _get_contents(item: Item) -> Exclusion:
