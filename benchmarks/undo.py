@@ -9,7 +9,6 @@ import itertools
 import json
 import tempfile
 import time
-from collections import deque
 from pathlib import Path
 
 import click
@@ -20,7 +19,7 @@ from benchmarks.offline_chain.relay import Relay
 from benchmarks.offline_chain.scoring import measure_backdoor_rate, score_weights
 from benchmarks.offline_chain.workload import Workload
 from mirelay.cli.simulation import load_scenario
-from mirelay.client.lineage_mean import LineageMean
+from mirelay.client.lineage_average import LineageAverage
 from mirelay.protocol.api import UndoTerms
 from mirelay.protocol.records import Version
 from mirelay.simulation.preparation import import_scenario_model
@@ -89,17 +88,10 @@ def score_model(workload, attack, weights):
     return scores
 
 
-def compute_export(lineage):
-    mean = LineageMean()
-    for record, weights in lineage:
-        mean.add_version(record, weights)
-    return mean.get_weights()
-
-
-def iterate_models(relay, attack, lineage, parent, child, is_last):
+def iterate_models(relay, attack, average, record, parent, child, is_last):
     """Yield a description and the weights of each model that is compared."""
-    (record, head), secret_data = lineage[-1], relay.workload.inputs.secret_data
-    yield {"model": "export"}, compute_export(lineage)
+    head, secret_data = relay.chain.versions[-1], relay.workload.inputs.secret_data
+    yield {"model": "export"}, average.weights
     for min_percent in (100, 0) if PASS_COUNTS[attack] else ():
         terms, start_s = UndoTerms(record, min_percent, 100), time.process_time()
         generator = np.random.default_rng(relay.job.seed)
@@ -112,28 +104,27 @@ def iterate_models(relay, attack, lineage, parent, child, is_last):
             continue
         fields["percent"] = inverse.percent
         successor = Version(record.version + 1, record.version, _HASH, inverted_version=BAD_VERSION)
-        export = compute_export([*lineage[1:], (successor, inverse.weights)])
+        export = LineageAverage(average.weights.copy(), average.version_ranges)
+        export.add_version(successor, head, inverse.weights)
         yield fields | {"model": "inverse"}, inverse.weights
-        yield fields | {"model": "export with inverse"}, export
+        yield fields | {"model": "export with inverse"}, export.weights
         if min_percent and is_last and attack.endswith("backdoor"):
             (chain := relay.chain).append_version(inverse.weights)
             later = iterate_versions(relay, attack, chain.head_version + RECOVERY_VERSION_COUNT)
-            versions = [*lineage, (successor, inverse.weights), *later]
-            count = chain.recipe.count_export_versions(chain.head_version)
-            yield fields | {"model": "export after recovery"}, compute_export(versions[-count:])
+            for later_record, weights in later:
+                export.add_version(later_record, weights, weights)
+            yield fields | {"model": "export after recovery"}, export.weights
 
 
 def run_attack(relay, attack, delays):
-    recipe, workload, kept = relay.chain.recipe, relay.workload, []
-    recent = deque(maxlen=recipe.export_version_count)
+    workload, kept, average = relay.workload, [], LineageAverage(relay.chain.versions[-1].copy())
     for record, weights in iterate_versions(relay, attack, BAD_VERSION + max(delays)):
-        recent.append((record, weights))
+        average.add_version(record, weights, weights)
         if (delay := record.version - BAD_VERSION) in (-1, 0):
             kept.append(weights)
             models = [({"model": "version"}, weights)]
         elif delay in delays:
-            lineage = list(recent)[-recipe.count_export_versions(record.version) :]
-            models = iterate_models(relay, attack, lineage, *kept, delay == max(delays))
+            models = iterate_models(relay, attack, average, record, *kept, delay == max(delays))
         else:
             continue
         for fields, model in models:

@@ -35,6 +35,7 @@ from mirelay.simulation.observers.scoring import ScoringSet
 from mirelay.simulation.performance.hardware import draw_link
 from mirelay.simulation.preparation import prepare_inputs
 from mirelay.simulation.report import Report
+from mirelay.weights.average import RunningAverage
 from mirelay.weights.model_weights import average_weights
 
 _GAIN_SHARES = (0.5, 0.75, 0.9)  # Of the accuracy that Mirelay's run added to version 0.
@@ -110,13 +111,17 @@ def iterate_real_versions(
 def score_until_loss(
     versions: Iterable[TimedVersion], inputs: PeerInputs, test_set: ScoringSet, target_loss: float
 ) -> list[LossPoint]:
-    """Each point has the better of the newest version and of the mean that Mirelay exports."""
-    curve, recent, start_s = [], [], None
+    """Each point has the best of the newest version, a recent mean, and Mirelay's average."""
+    curve, recent, start_s, average = [], [], None, None
     for version, (time_s, tensors) in enumerate(versions):
         start_s = time_s if start_s is None else start_s
         weights = inputs.create_weights(tensors)
-        recent = [*recent, weights][-inputs.recipe.count_export_versions(version) :]
-        scores = [test_set.score_weights(item) for item in (weights, average_weights(recent))]
+        recent = [*recent, weights][-min(32, 4 + version // 2) :]
+        average = average or RunningAverage(weights.copy())
+        if version:
+            average.add_weights(weights)
+        models = weights, average_weights(recent), average.weights
+        scores = [test_set.score_weights(item) for item in models]
         score = min(scores, key=lambda item: item.test_loss)
         metrics = max((item.metrics for item in scores), key=lambda item: item.get("accuracy", 0))
         curve.append(LossPoint(version, time_s - start_s, score.test_loss, metrics))

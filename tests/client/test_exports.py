@@ -2,11 +2,13 @@ import msgspec
 import numpy as np
 import pytest
 
+from mirelay.client.averages import AverageReader
 from mirelay.client.errors import InvalidResponseError
 from mirelay.client.exports import export_ledger, export_model
+from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.ledger.verification import verify_ledger
-from mirelay.weights.snapshot import load_weights
 from tests.ledger.driver import forge_entry
+from tests.support.averages import compute_expected_average
 
 
 @pytest.fixture
@@ -37,15 +39,18 @@ async def test_altered_entry_leaves_the_previous_export(
     assert [path.read_text() for path in output_path.parent.iterdir()] == ["previous"]
 
 
-async def test_model_export_averages_the_surviving_lineage(mock, client, output_path):
+async def test_average_has_the_surviving_lineage_in_any_order_of_reads(mock, client, tmp_path):
     mock.append_turns(9)
     mock.append_restore(7)
     mock.append_turns(2)
-    result = await export_model(client, output_path, 12, version_count=8)
-    assert result.averaged_versions == (2, 3, 4, 5, 6, 7, 11, 12)
-    expected = np.mean([mock.weights[item].parameters for item in result.averaged_versions], axis=0)
-    np.testing.assert_allclose(load_weights(output_path).parameters, expected, atol=1e-5)
-    assert list(output_path.parent.iterdir()) == [output_path]
+    reader = AverageReader(client, WeightsSynchronizer(client, tmp_path), tmp_path)
+    lineages = {3: [1, 2, 3], 9: [*range(1, 10)], 10: [*range(1, 8)], 12: [*range(1, 8), 11, 12]}
+    for version in 3, 9, 12, 10, 12:
+        average = await reader.get_average(version)
+        assert average.list_versions() == lineages[version]
+        values = [mock.weights[item].parameters for item in lineages[version]]
+        expected = compute_expected_average(values)
+        np.testing.assert_allclose(average.weights.parameters, expected, atol=1e-5)
 
 
 async def test_export_of_one_version_is_exact(mock, client, output_path):
@@ -53,3 +58,4 @@ async def test_export_of_one_version_is_exact(mock, client, output_path):
     result = await export_model(client, output_path, 2)
     assert result.weights_hash == mock.versions[2].weights_hash
     assert output_path.read_bytes() == mock.encode_snapshot(2)
+    assert list(output_path.parent.iterdir()) == [output_path]

@@ -65,7 +65,7 @@ async def test_contributor_joins_trains_exports_and_withdraws(network, run_mirel
     assert exported.compute_hash() == turn.submission.weights_hash
     anonymous = ("--invite", invite, "--directory", tmp_path / "absent")
     output = await run_mirelay("model", "export", *anonymous)
-    assert "mean of versions 0, 1" in output and "trainable parameters" in output
+    assert "Wrote version 1" in output and "trainable parameters" in output
     await run_mirelay("ledger", "export", *anonymous)
     assert not (tmp_path / "absent").exists()
     assert "Valid" in await run_mirelay("ledger", "verify", "ledger.jsonl")

@@ -4,7 +4,6 @@ import asyncio
 import os
 import stat
 import threading
-from types import SimpleNamespace
 
 import pytest
 
@@ -89,15 +88,11 @@ async def test_model_directory_with_an_unreadable_output_is_refused(tmp_path):
     assert (exit_code, "is not a regular file" in stderr) == (2, True)
 
 
-async def test_mean_with_a_lost_ancestor_names_the_remedy(network, tmp_path, monkeypatch):
-    async def get_lineage(self, version, count):
-        return [SimpleNamespace(version=number) for number in (130, 127)]
-
+async def test_average_with_a_lost_ancestor_names_the_remedy(network, tmp_path, monkeypatch):
     async def get_weights(self, version):
         raise NetworkUnavailableError("No replica serves it")
 
-    monkeypatch.setattr(WeightsSynchronizer, "get_lineage", get_lineage)
     monkeypatch.setattr(WeightsSynchronizer, "get_weights", get_weights)
-    with pytest.raises(NetworkUnavailableError, match=r"version 127.*--version 130.*No replica"):
-        await export_model(network.client, tmp_path / "model", 130, 2)
+    with pytest.raises(NetworkUnavailableError, match=r"--version 0.*No replica"):
+        await export_model(network.client, tmp_path / "model")
     assert not (tmp_path / "model").exists()

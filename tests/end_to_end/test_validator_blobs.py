@@ -18,6 +18,7 @@ from mirelay.protocol.network import Role
 from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.storage.blobs import get_blob_path
 from mirelay.weights.snapshot import load_weights
+from tests.support.averages import compute_expected_average
 from tests.support.commands import run_mirelay_json, run_mirelay_process
 
 pytestmark = pytest.mark.slow
@@ -88,8 +89,7 @@ async def test_inverse_survives_a_lost_disk_and_the_export_lacks_the_undone_delt
     values = np.stack([(await synchronizer.get_weights(item)).parameters for item in range(7)])
     delta = values[2] - values[1]
     values[2:5] -= delta
-    for count in (3, 7):
-        await export_model(client, path := tmp_path / f"mean-of-{count}", 6, count)
-        error = load_weights(path).parameters - values[-count:].mean(axis=0)
-        assert np.linalg.norm(error) < 0.02 * np.linalg.norm(delta)
+    await export_model(client, path := tmp_path / "model")
+    error = load_weights(path).parameters - compute_expected_average(values[1:])
+    assert np.linalg.norm(error) < 0.02 * np.linalg.norm(delta)
     await network.audit_ledger()

@@ -7,6 +7,7 @@ from msgspec import inspect
 
 from mirelay.protocol import (
     api,
+    averages,
     commands,
     entries,
     errors,
@@ -45,6 +46,7 @@ PUBLIC_TYPES = (
     pages.NetworkPage,
     pages.VersionPage,
     pages.AccountPage,
+    averages.StoredAverage,
 )
 _SCALAR_NAMES = {
     inspect.IntType: "integer",

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 import torch
 
+from mirelay.client.lineage_average import LineageAverage
 from mirelay.protocol.evaluations import create_evaluation
 from mirelay.protocol.steering import Steering
 from mirelay.tasks.training.quality import measure_quality
@@ -16,7 +17,7 @@ from mirelay.validation.raising_examples import run_without_raising_examples
 from mirelay.validation.scoring import measure_turn
 from mirelay.validation.secret_gradient import compute_secret_gradient
 from mirelay.validation.steering import measure_steering
-from mirelay.validator.jobs import JobRunner
+from mirelay.validator.evaluations import Evaluator
 from tests.validation.offline_chain import ClusterTask
 
 
@@ -79,13 +80,11 @@ def create_worker(chain, index=5):
 
 
 async def test_version_that_raises_on_one_example_has_an_evaluation(chain):
-    reader, terms = AsyncMock(), AsyncMock()
-    reader.list_lineage.return_value, reader.average_versions.return_value = [None], chain.head
-    terms.fetch_terms.return_value = SimpleNamespace(load_settings=lambda *_: (chain.recipe, None))
-    jobs = JobRunner(None, create_worker(chain), reader, terms, None, None)
+    reader = AsyncMock(**{"get_average.return_value": LineageAverage(chain.head)})
+    evaluation, _ = await Evaluator(None, create_worker(chain), reader).evaluate_average(12)
     indices = np.delete(np.arange(len(chain.secret_data)), 5)
     loss, _ = measure_quality(chain.runner, chain.head, chain.secret_data, indices)
-    assert await jobs._evaluate_export(None, 12) == create_evaluation(12, 1, loss, None, None)
+    assert evaluation == create_evaluation(12, 1, loss, None, None)
 
 
 def test_version_that_raises_on_one_example_is_steered(chain):

@@ -6,7 +6,7 @@ from unittest.mock import AsyncMock
 import numpy as np
 import pytest
 
-from mirelay.client.lineage_mean import LineageMean
+from mirelay.client.lineage_average import LineageAverage
 from mirelay.protocol.api import NO_TURN_ID, UndoTerms
 from mirelay.protocol.records import Version
 from mirelay.validation.undo import create_inverse, subtract_delta
@@ -135,22 +135,27 @@ async def test_buffer_returns_to_the_newest_kept_turn(
     assert report.weights_hash == weights[expected].compute_hash()
 
 
-def test_mean_lacks_the_parameters_and_the_buffer_of_an_undone_turn():
-    mean = LineageMean()
-    mean.add_version(Version(0, None, ""), create_weights(0, 0, 1))
-    mean.add_version(Version(1, 0, ""), create_weights(0, 1, 9))
-    mean.add_version(Version(2, 1, "", inverted_version=1), create_weights(0, 0, 1))
-    assert mean.get_weights().buffers["buffer"] == 1
-    assert not mean.get_weights().parameters.any()
+def test_average_lacks_the_parameters_and_the_buffer_of_an_undone_turn():
+    average = LineageAverage(create_weights(0, 0, 1))
+    average.add_version(
+        Version(1, 0, ""), create_weights(0, 0, 1), child := create_weights(0, 1, 9)
+    )
+    average.add_version(Version(2, 1, "", inverted_version=1), child, create_weights(0, 0, 1))
+    assert average.weights.buffers["buffer"] == 1
+    assert not average.weights.parameters.any()
 
 
-def test_mean_has_no_negative_variance_after_several_undos():
+def test_average_has_no_negative_variance_after_several_undos():
     """F2237: versions 2, 3 and 1 are undone in that order."""
     spec = TensorSpec("buffer", (1,), "float32", TensorRole.BUFFER, is_non_negative=True)
-    manifest, mean = Manifest((spec, MANIFEST.tensors[1])), LineageMean()
+    manifest = Manifest((spec, MANIFEST.tensors[1]))
     history = [(None, 1), (None, 100), (None, 1), (None, 100), (2, 100), (3, 100), (1, 1)]
-    for version, (inverted_version, variance) in enumerate(history):
-        tensors = {"weight": DELTA, "buffer": np.float32([variance])}
+    versions = [
+        Weights.from_tensors(manifest, {"weight": DELTA, "buffer": np.float32([variance])})
+        for _, variance in history
+    ]
+    average = LineageAverage(versions[0].copy())
+    for version, (inverted_version, _) in enumerate(history[1:], 1):
         record = Version(version, None, "", inverted_version=inverted_version)
-        mean.add_version(record, Weights.from_tensors(manifest, tensors))
-    assert mean.get_weights().buffers["buffer"] == 1
+        average.add_version(record, *versions[version - 1 : version + 1])
+    assert average.weights.buffers["buffer"] == 1

@@ -45,8 +45,8 @@ class AuditedChain:
     async def list_lineage(self, version, count):
         return (await self.get_versions(0, version + 1))[-count:]
 
-    async def average_versions(self, records):
-        return self.model.head
+    async def get_average(self, version):
+        return SimpleNamespace(weights=self.model.head)
 
     async def run_function(self, function, *arguments, **keywords):
         return function(*arguments, **keywords)

@@ -16,7 +16,7 @@ from mirelay.cli.client_options import (
     invite_option,
 )
 from mirelay.cli.common import exclusive_json_option, print_result, run_command
-from mirelay.cli.model_comparison import count_export_versions, run_model
+from mirelay.cli.model_comparison import run_model
 from mirelay.client.exports import ModelExport, export_model
 from mirelay.client.task_files import fetch_task
 from mirelay.contributor.state import StateDirectory
@@ -37,7 +37,7 @@ def model() -> None:
 @click.option(
     "--version",
     type=click.IntRange(0, MAX_INTEGER),
-    help="Export exactly this version, instead of the mean of the latest versions.",
+    help="Export exactly this version, instead of the running average of all versions.",
 )
 @click.option(
     "--code",
@@ -93,12 +93,7 @@ def export_weights(
                 or version > (await client.get_status()).version
             ):
                 view_error = await confirm_export_view(client, invite)
-            if version is not None:
-                return await export_model(client, output, version)
-            status = await client.get_status()
-            version_count = await count_export_versions(client, status)
-            export = await export_model(client, output, status.version, version_count)
-            return msgspec.structs.replace(export, evaluation=status.evaluation)
+            return await export_model(client, output, version)
 
     async def describe_provenance(export: ModelExport) -> str:
         async with create_reading_client(directory, invite) as client:
@@ -141,8 +136,8 @@ def export_weights(
 
 
 def _describe_versions(export: ModelExport) -> str:
-    if len(export.averaged_versions) > 1:
-        return f"the mean of versions {', '.join(map(str, export.averaged_versions))}"
+    if (count := len(export.averaged_versions)) > 1:
+        return f"the running average of {count} versions up to {export.version}"
     return f"version {export.version}"
 
 

@@ -13,13 +13,11 @@ import platformdirs
 
 from mirelay.cli.client_options import create_reading_client, directory_option, invite_option
 from mirelay.cli.common import exclusive_json_option, print_result, run_command
-from mirelay.client.exports import average_versions
+from mirelay.client.exports import create_current_export
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.client.task_files import fetch_task
 from mirelay.contributor.state import StateDirectory
-from mirelay.protocol.api import NetworkStatus
-from mirelay.tasks.training.recipe import RecipeSettings, decode_recipe
 
 
 class Comparison(msgspec.Struct, frozen=True):
@@ -53,17 +51,6 @@ def run_model(
     print_result(result, as_json, text)
 
 
-async def count_export_versions(client: NetworkClient, status: NetworkStatus) -> int:
-    if status.pending_undo:
-        raise click.ClickException(
-            f"Version {status.pending_undo.version} is being undone. Try again once a validator "
-            "has finished, or export an earlier --version."
-        )
-    recipe_json = (await client.get_recipe()).recipe_json
-    recipe = decode_recipe(recipe_json) if recipe_json else RecipeSettings(optimizer="task")
-    return recipe.count_export_versions(status.version)
-
-
 @asynccontextmanager
 async def lock_model_cache(client: NetworkClient) -> AsyncIterator[Path]:
     """Yield a directory for downloads. A running contributor owns that of the state directory."""
@@ -79,8 +66,7 @@ async def _compare_versions(client: NetworkClient, user_input: str) -> Compariso
         task = await fetch_task(client, directory)
         predictor = await asyncio.to_thread(Predictor, task, user_input)
         synchronizer = WeightsSynchronizer(client, directory)
-        version = (status := await client.get_status()).version
-        version_count = await count_export_versions(client, status)
         initial = await asyncio.to_thread(predictor.run_model, await synchronizer.get_weights(0))
-        weights, _ = await average_versions(synchronizer, version, version_count)
-        return Comparison(version, initial, await asyncio.to_thread(predictor.run_model, weights))
+        weights, export = await create_current_export(client, synchronizer, directory)
+        output = await asyncio.to_thread(predictor.run_model, weights)
+        return Comparison(export.version, initial, output)

@@ -16,8 +16,8 @@ import filelock
 import msgspec
 from blake3 import blake3
 
+from mirelay.client.averages import AverageReader
 from mirelay.client.errors import InvalidResponseError, NetworkUnavailableError
-from mirelay.client.lineage_mean import LineageMean
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.protocol.api import MAX_PAGE_SIZE, Head
@@ -27,6 +27,7 @@ from mirelay.protocol.entries import (
     StoredEntry,
     compute_entry_hash,
 )
+from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.records import Evaluation
 from mirelay.storage.files import is_special_file, open_output
 from mirelay.weights.model_weights import Weights
@@ -113,9 +114,9 @@ def _encode_page(page: list[StoredEntry], start: int, previous_hash: str, head: 
 
 
 async def export_model(
-    client: NetworkClient, path: Path, version: int, version_count: int = 1
+    client: NetworkClient, path: Path, version: int | None = None
 ) -> ModelExport:
-    """Write the mean of the last `version_count` versions in the lineage of `version`.
+    """Write `version`, or by default the result of `create_current_export`.
 
     Downloads stay in a directory beside `path` until the export succeeds, so a repetition resumes.
     """
@@ -129,34 +130,45 @@ async def export_model(
     lock_name = f"mirelay-export-{blake3(bytes(cache_directory)).hexdigest(8)}.lock"
     async with filelock.AsyncFileLock(Path(tempfile.gettempdir(), lock_name)):
         synchronizer = WeightsSynchronizer(client, cache_directory)
-        result = await _write_mean(synchronizer, path, version, version_count)
+        if version is None:
+            weights, result = await create_current_export(client, synchronizer, cache_directory)
+        else:
+            weights = await synchronizer.get_weights(version)
+            (record,) = await synchronizer.get_lineage(version, 1)
+            parameter_count = weights.manifest.parameter_count
+            result = ModelExport(version, (record.version,), record.weights_hash, parameter_count)
+        async with _open_export(path) as file:
+            await asyncio.to_thread(write_weights, weights, file)
         await asyncio.to_thread(shutil.rmtree, cache_directory)
     return result
 
 
-async def average_versions(
-    synchronizer: WeightsSynchronizer, version: int, version_count: int
-) -> tuple[Weights, tuple[int, ...]]:
-    lineage, mean = (await synchronizer.get_lineage(version, version_count))[::-1], LineageMean()
-    for record in lineage[:-1]:
-        try:
-            weights = await synchronizer.get_weights(record.version)
-        except NetworkUnavailableError as error:
-            raise NetworkUnavailableError(
-                f"The mean needs version {record.version}. If it is lost with an archive, export "
-                f"the head alone with `--version {version}`. Cause: {error}"
-            ) from error
-        await asyncio.to_thread(mean.add_version, record, weights)
-    weights = await synchronizer.get_weights(version)  # A restore outlasts its archived source.
-    await asyncio.to_thread(mean.add_version, lineage[-1], weights)
-    return mean.get_weights(), tuple(record.version for record in lineage)
-
-
-async def _write_mean(
-    synchronizer: WeightsSynchronizer, path: Path, version: int, version_count: int
-) -> ModelExport:
-    weights, versions = await average_versions(synchronizer, version, version_count)
-    async with _open_export(path) as file:
-        await asyncio.to_thread(write_weights, weights, file)
-    weights_hash = await asyncio.to_thread(weights.compute_hash)
-    return ModelExport(version, versions, weights_hash, weights.manifest.parameter_count)
+async def create_current_export(
+    client: NetworkClient, synchronizer: WeightsSynchronizer, directory: Path
+) -> tuple[Weights, ModelExport]:
+    """Return the running average at the head, with a classifier's refitted biases."""
+    while True:
+        refit, status = await client.get_bias_refit(), await client.get_status()
+        if refit == await client.get_bias_refit():
+            break
+    if status.pending_undo:
+        raise RequestError(
+            ErrorCode.STATE_CONFLICT,
+            f"Version {status.pending_undo.version} is being undone. Try again once a validator "
+            "has finished, or export an earlier --version.",
+        )
+    try:
+        average = await AverageReader(client, synchronizer, directory).get_average(status.version)
+    except NetworkUnavailableError as error:
+        raise NetworkUnavailableError(
+            "The average needs a version that is unavailable. If it is lost with an archive, "
+            f"export the head alone with `--version {status.version}`. Cause: {error}"
+        ) from error
+    weights = await asyncio.to_thread(average.apply_bias_refit, refit)
+    return weights, ModelExport(
+        status.version,
+        tuple(average.list_versions()) or (status.version,),
+        await asyncio.to_thread(weights.compute_hash),
+        weights.manifest.parameter_count,
+        status.evaluation,
+    )

@@ -45,6 +45,7 @@ from mirelay.protocol.api import (
     UploadStatus,
     ValidatorProblem,
 )
+from mirelay.protocol.averages import AVERAGES_PATH, BIAS_REFIT_PATH, BiasRefit, StoredAverage
 from mirelay.protocol.checkpoints import LedgerPosition
 from mirelay.protocol.commands import REQUEST_DECODER, JoinQueue, Request, SubmitTurn, WithdrawTurn
 from mirelay.protocol.entries import LedgerEntry, StoredEntry, decode_entry
@@ -179,6 +180,14 @@ class NetworkClient(BaseClient):
                 f"/v1/steering/{revision}", Steering, is_immutable=True
             )
         return self._steering_records[revision]
+
+    async def get_averages(self) -> list[StoredAverage]:
+        return await self._read_json(AVERAGES_PATH, list[StoredAverage], is_immutable=True)
+
+    async def get_bias_refit(self) -> BiasRefit | None:
+        decoder: LenientDecoder[BiasRefit | None] = LenientDecoder(BiasRefit | None)
+        call = ApiCall("GET", BIAS_REFIT_PATH, lambda response: decoder.decode(response.body))
+        return await self._execute_call(call)
 
     async def get_head(self, *, min_index: int = 0, timeout_s: float | None = None) -> Head:
         """Return the verified head. A `min_index` above `index` waits for that ledger entry."""

@@ -15,6 +15,7 @@ from mirelay.client.link import RateMeter
 from mirelay.client.mirrors import get_blob_key, get_weights_key
 from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.api import MAX_UPLOAD_CHUNK_BYTES, UploadDeclaration
+from mirelay.protocol.averages import AVERAGES_PATH
 from mirelay.protocol.network import Genesis
 from mirelay.protocol.records import Version
 from mirelay.protocol.signing import Purpose, SigningKey
@@ -94,6 +95,12 @@ async def download_weights(
     mirror_key = get_weights_key(version) if is_mirrored else None
     read_verified = partial(read_verified_weights, version.weights_hash)
     return await _download_file(client, url_path, mirror_key, path, size_bytes, read_verified)
+
+
+async def download_average(client: NetworkClient, average_hash: str, path: Path) -> Weights:
+    size_bytes = (await client.get_genesis()).weights.size_bytes
+    url_path, read = f"{AVERAGES_PATH}/{average_hash}", partial(read_verified_weights, average_hash)
+    return await _download_file(client, url_path, None, path, size_bytes, read)
 
 
 async def fetch_manifest(client: NetworkClient) -> Manifest:

@@ -13,6 +13,7 @@ from mirelay.ledger.lineage import is_optional_checkpoint
 from mirelay.ledger.tables import AppendOnlyList, Table
 from mirelay.ledger.transitions import get_next_state
 from mirelay.protocol import events
+from mirelay.protocol.averages import BiasRefit
 from mirelay.protocol.enrollment import Enrollment
 from mirelay.protocol.entries import LedgerEntry
 from mirelay.protocol.errors import ErrorBody, ErrorCode, RequestError
@@ -102,6 +103,7 @@ class LedgerState(Struct, kw_only=True):
     # Of versions in the lineage, oldest first. Their number is logarithmic in its length.
     evaluations: list[Evaluation] = field(default_factory=list)
     unevaluated_version: int | None = None
+    bias_refit: BiasRefit | None = None  # The newest, unless an undo or a revert has followed.
     receipts: Table[str, Receipt] = field(default_factory=Table)
 
     @classmethod
@@ -435,6 +437,8 @@ class LedgerState(Struct, kw_only=True):
             case events.ModelEvaluated():
                 self.evaluations.append(event.evaluation)
                 self.unevaluated_version = None
+                is_current = not any(self.iterate_reverts_after(event.evaluation.version))
+                self.bias_refit = (event.bias_refit or None) if is_current else None
             case events.TurnAudited():
                 self._advance_turn(event.turn_id, event, audit=event.audit)
                 self._discard_unscored_turn(event.turn_id)
@@ -591,6 +595,8 @@ class LedgerState(Struct, kw_only=True):
             )
         )
         self.public_blob_hashes.update((blob.hash, None) for blob in self.head.segments)
+        if event.turn_id is None:
+            self.bias_refit = None
         if inverse is not None:
             undo = self.pending_undos.pop(inverse.version)
             self.reverts.append(

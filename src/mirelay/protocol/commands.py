@@ -7,6 +7,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
+from mirelay.protocol.averages import BiasRefit
 from mirelay.protocol.enrollment import Enrollment
 from mirelay.protocol.network import MIN_CLIENT_VERSION, Genesis, Member, Parameters, RecipeRecord
 from mirelay.protocol.reasons import EXACT_FINDING_CODES, Reason, Reasons
@@ -160,6 +161,7 @@ class ReportEvaluation(_Request, frozen=True, tag="report_evaluation"):
     subject_hash: Hash
     evaluation: Evaluation
     initial: Evaluation | None = None  # Of version 0. It is ignored once the ledger has any.
+    bias_refit: BiasRefit | msgspec.UnsetType = msgspec.UNSET
 
 
 class ReportSteering(_Request, frozen=True, tag="report_steering"):

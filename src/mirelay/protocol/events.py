@@ -7,6 +7,7 @@ from typing import Literal
 
 from msgspec import UNSET, UnsetType
 
+from mirelay.protocol.averages import BiasRefit
 from mirelay.protocol.enrollment import Enrollment
 from mirelay.protocol.errors import ErrorCode
 from mirelay.protocol.network import Genesis, Member, Parameters, RecipeRecord
@@ -216,6 +217,7 @@ class ConfirmationReported(Message, frozen=True, tag="confirmation_reported"):
 
 class ModelEvaluated(Message, frozen=True, tag="model_evaluated"):
     evaluation: Evaluation
+    bias_refit: BiasRefit | UnsetType = UNSET
 
 
 class TurnAudited(Message, frozen=True, tag="turn_audited"):

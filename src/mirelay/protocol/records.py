@@ -86,7 +86,7 @@ class Audit(Message, frozen=True):
 
 
 class Evaluation(Message, frozen=True):
-    """Rounded metrics, on the secret dataset, of the mean of the versions up to `version`."""
+    """Rounded metrics, on the secret dataset, of the running average at `version`."""
 
     version: Natural
     version_count: Positive

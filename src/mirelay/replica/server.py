@@ -22,6 +22,7 @@ from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.tls import get_expiry_s
 from mirelay.protocol.tls_connector import RevocationConnector
 from mirelay.replica.blobs.archive_fallback import ArchiveFallback
+from mirelay.replica.blobs.averages import AverageStore
 from mirelay.replica.blobs.checkpoint_manager import CheckpointManager
 from mirelay.replica.blobs.inventory import BlobInventory
 from mirelay.replica.blobs.rebuilder import VersionRebuilder
@@ -121,6 +122,7 @@ async def run_replica(config: ReplicaConfig, *, is_loss_accepted: bool = False) 
             blobs, snapshots, SnapshotCache(directory.checkpoint_directory), replay_process
         )
         checkpoint_manager = CheckpointManager(core, rebuilder, session)
+        averages = AverageStore(directory.average_directory, rebuilder, replay_process)
         quotas = Quotas()
         files = ServedFiles(runtime, blobs, rebuilder, repair, quotas)
         state_descriptor = stack.enter_context(create_state_file())
@@ -129,7 +131,16 @@ async def run_replica(config: ReplicaConfig, *, is_loss_accepted: bool = False) 
         connections = ConnectionTable(raise_file_descriptor_limit(), partial(_has_turn, core))
         workers = WorkerPool(config, connections, runtime, state_descriptor)
         public_app, internal_app = create_applications(
-            config, runtime, blobs, repair, checkpoint_manager, files, quotas, pacer, session
+            config,
+            runtime,
+            blobs,
+            repair,
+            checkpoint_manager,
+            files,
+            averages,
+            quotas,
+            pacer,
+            session,
         )
         credentials = (config.certificate_file, config.tls_key_file)
         public_context = tls_contexts.create_public_server_context(*credentials)
@@ -157,6 +168,7 @@ async def run_replica(config: ReplicaConfig, *, is_loss_accepted: bool = False) 
             probes.run(),
             PublicProbe(core, session).run_probes(),
             archive.run(),
+            averages.run(core),
             remove_loss_after_recovery(directory, core.node),
             step_down_at_expiry(core, get_expiry_s(config.certificate_file.read_bytes())),
             pacer.adapt_rate(probes.get_delay_s, quotas.downloads.count_operations),

@@ -9,7 +9,6 @@ from mirelay.validation.secret_gradient import (
     SecretGradient,
     compute_gradient_interval,
     compute_secret_gradient,
-    count_anchor_versions,
     count_gradient_examples,
 )
 from mirelay.validator.versions import VersionReader
@@ -74,8 +73,8 @@ class GradientCache:
             if gradient and not self._is_too_small(worker, gradient):
                 return gradient
             self._min_count = min_count = await self._fetch_min_count(version)
-            lineage = await self._reader.list_lineage(version, count_anchor_versions(version))
-            anchor = await self._reader.average_versions(lineage)
+            lineage = await self._reader.list_lineage(version, 1)
+            anchor = (await self._reader.get_average(version)).weights.copy()
 
             def compute_entry() -> _Entry:
                 gradient = compute_secret_gradient(

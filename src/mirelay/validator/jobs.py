@@ -11,18 +11,16 @@ from mirelay.client.errors import InvalidResponseError
 from mirelay.client.network_client import NetworkClient
 from mirelay.protocol import commands
 from mirelay.protocol.api import Job, JobKind
-from mirelay.protocol.evaluations import create_evaluation
 from mirelay.protocol.reasons import Reason
-from mirelay.protocol.records import Challenge, Evaluation, Turn
+from mirelay.protocol.records import Challenge, Turn
 from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.protocol.types import T
 from mirelay.tasks.task import EvidenceError
-from mirelay.tasks.training.quality import measure_quality
 from mirelay.validation.public_checks import measure_delta
 from mirelay.validation.public_limits import GateLimits
-from mirelay.validation.raising_examples import run_without_raising_examples
-from mirelay.validation.secret_sample import HashedWeights, select_evaluation_indices
+from mirelay.validation.secret_sample import HashedWeights
 from mirelay.validator.audits import Auditor
+from mirelay.validator.evaluations import Evaluator
 from mirelay.validator.evidence import (
     EvidenceEvaluationError,
     evaluate_challenge_evidence,
@@ -61,6 +59,7 @@ class JobRunner:
         self._terms = terms
         self._gradients = gradients
         self._auditor = auditor
+        self._evaluator = Evaluator(client, worker, reader)
 
     async def run_job(self, job: Job) -> commands.ValidatorRequest:
         turn, subject_hash = job.turn, compute_subject_hash(job.turn, job.challenge)
@@ -78,13 +77,7 @@ class JobRunner:
                     turn.turn_id, subject_hash, finding, challenge.challenge_id
                 )
             case JobKind.EVALUATION:
-                is_first = (await self._client.get_status()).evaluation is None
-                return commands.ReportEvaluation(
-                    turn.turn_id,
-                    subject_hash,
-                    await self._evaluate_export(turn, _require_field(turn.version, "version")),
-                    await self._evaluate_export(turn, 0) if is_first else None,
-                )
+                return await self._evaluator.evaluate_turn(turn, subject_hash)
             case _:
                 raise InvalidResponseError(f"The job has the unexpected kind {job.kind}.")
 
@@ -180,27 +173,6 @@ class JobRunner:
                 return rates.is_upheld or is_bond_waived(job, rates), convert_attack_rates(rates)
         # The error's text may quote a secret example.
         return True, Reason("invalid_evidence", {"detail": "the task cannot evaluate it."})
-
-    async def _evaluate_export(self, turn: Turn, version: int) -> Evaluation:
-        worker = self.worker
-        recipe, _ = (await self._terms.fetch_terms()).load_settings(worker.runner.task, version)
-        lineage = await self._reader.list_lineage(version, recipe.count_export_versions(version))
-        runner, export = worker.runner, await self._reader.average_versions(lineage)
-        loss, metrics = await worker.run_function(
-            run_without_raising_examples,
-            runner,
-            worker.secret_data,
-            [export],
-            lambda dataset: measure_quality(
-                runner,
-                export,
-                dataset,
-                select_evaluation_indices(dataset),
-                allows_slow_metrics=True,
-            ),
-        )
-        rates = metrics.get("accuracy"), metrics.get("word_error_rate")
-        return create_evaluation(version, len(lineage), loss, *rates)
 
 
 def _require_field(value: T | None, name: str) -> T:

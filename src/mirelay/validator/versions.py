@@ -1,12 +1,12 @@
 """The weights of versions, for readers that must not wait for each other."""
 
-import asyncio
 from collections import OrderedDict
 from pathlib import Path
 
+from mirelay.client.averages import AverageReader
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.frozen_blobs import repair_frozen_blobs
-from mirelay.client.lineage_mean import LineageMean
+from mirelay.client.lineage_average import LineageAverage
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import MIN_DISK_SNAPSHOT_COUNT, WeightsSynchronizer
 from mirelay.protocol.records import Version
@@ -57,6 +57,9 @@ class VersionReader:
             client, directory, max_disk_bytes=MIN_DISK_SNAPSHOT_COUNT * recent.size_bytes
         )
         self.recent = recent
+        self._averages = AverageReader(
+            client, self.synchronizer, directory, self._read_record, lost_versions.truncate_lineage
+        )
 
     async def list_lineage(self, version: int, count: int) -> list[Version]:
         """Return up to `count` surviving versions that end with `version`, oldest first.
@@ -82,12 +85,12 @@ class VersionReader:
                 await repair_frozen_blobs(self._client, self._directory)
         return HashedWeights(weights_hash, weights)
 
-    async def average_versions(self, records: list[Version]) -> Weights:
-        mean = LineageMean()
-        for record in records:
-            _, weights = await self.get_weights(record.version, record.weights_hash)
-            await asyncio.to_thread(mean.add_version, record, weights)
-        return mean.get_weights()
+    async def get_average(self, version: int) -> LineageAverage:
+        """Return the running average at `version`. The next call modifies it."""
+        return await self._averages.get_average(version)
+
+    async def _read_record(self, record: Version) -> Weights:
+        return (await self.get_weights(record.version, record.weights_hash)).weights
 
     async def _download_weights(self, version: int) -> Weights:
         if version in self._lost_versions:

@@ -23,10 +23,16 @@ def report_evaluation(state: LedgerState, report: commands.ReportEvaluation) -> 
             f"Version {version} of turn {report.turn_id} does not await an evaluation.",
         )
     require_subject(report.subject_hash, turn)
+    if report.bias_refit and report.bias_refit.version != version:
+        raise RequestError(
+            ErrorCode.MALFORMED_REQUEST,
+            f"bias_refit has version={report.bias_refit.version}, expected {version}.",
+        )
+    event = events.ModelEvaluated(report.evaluation, report.bias_refit)
     if (initial := report.initial) is None or state.evaluations:
-        return [events.ModelEvaluated(report.evaluation)]
+        return [event]
     if initial.version:
         raise RequestError(
             ErrorCode.MALFORMED_REQUEST, f"initial has version={initial.version}, expected 0."
         )
-    return [events.ModelEvaluated(initial), events.ModelEvaluated(report.evaluation)]
+    return [events.ModelEvaluated(initial), event]

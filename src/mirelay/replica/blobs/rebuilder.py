@@ -9,6 +9,7 @@ from collections.abc import AsyncIterator, Sequence
 from contextlib import AbstractContextManager, AsyncExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import pairwise
 from pathlib import Path
 from typing import cast
 
@@ -114,9 +115,20 @@ class VersionRebuilder:
         """Like `write_version`, but raise `ArchiveRequiredError` instead of downloading."""
         return await self._replay_version(state, version, _Downloads())
 
+    async def obtain_turn_files(
+        self, state: LedgerState, lineage: Sequence[Version], stack: AsyncExitStack
+    ) -> list[TurnFiles]:
+        """Return those of each version after the first. They exist until `stack` closes."""
+        downloads = _Downloads()
+        try:
+            await self._require_archived_segments(state, lineage[1:], downloads)
+        except ArchiveRequiredError as required:
+            await self._download_required_files(state, required, downloads, stack)
+        return [self._get_turn_files(*pair, downloads) for pair in pairwise(lineage)]
+
     async def fetch_archived_blob(self, state: LedgerState, blob_hash: str) -> BlobReference:
         async with self._download_archived_blob(state, blob_hash) as path:
-            await _require_free_space(path.parent, size_bytes := path.stat().st_size)
+            await require_free_space(path.parent, size_bytes := path.stat().st_size)
             await asyncio.to_thread(self._blobs.put_file, path)
             return BlobReference(blob_hash, size_bytes)
 
@@ -147,18 +159,7 @@ class VersionRebuilder:
             turns: list[TurnFiles] = []
             for item in (base, *reversed(later_versions)):
                 if item is not base and item.segments:
-                    segments = [
-                        (blob.hash, downloads.paths.get(blob.hash, self._blobs.get_path(blob.hash)))
-                        for blob in item.segments
-                    ]
-                    turns.append(
-                        TurnFiles(
-                            item.turn_id or NO_TURN_ID,
-                            base.weights_hash,
-                            segments,
-                            item.scale_percent,
-                        )
-                    )
+                    turns.append(self._get_turn_files(base, item, downloads))
                 is_stored = self.checkpoints.get_path(item.weights_hash) is not None
                 if is_kept_checkpoint(state, item) and not is_stored:
                     path = await self._save_weights(state, item, self.checkpoints, path, turns)
@@ -167,6 +168,15 @@ class VersionRebuilder:
             return self.find_path(base) or (
                 await self._save_weights(state, base, self._snapshots, path, turns)
             )
+
+    def _get_turn_files(self, parent: Version, item: Version, downloads: _Downloads) -> TurnFiles:
+        segments = [
+            (blob.hash, downloads.paths.get(blob.hash, self._blobs.get_path(blob.hash)))
+            for blob in item.segments
+        ]
+        return TurnFiles(
+            item.turn_id or NO_TURN_ID, parent.weights_hash, segments, item.scale_percent
+        )
 
     async def _find_weights(
         self, state: LedgerState, version: Version, downloads: _Downloads
@@ -255,7 +265,7 @@ class VersionRebuilder:
         turns: Sequence[TurnFiles],
     ) -> Path:
         path = await asyncio.to_thread(cache.reserve_path, version.weights_hash)
-        await _require_free_space(cache.directory, state.genesis.weights.size_bytes)
+        await require_free_space(cache.directory, state.genesis.weights.size_bytes)
         call = partial(replay_turns, base_path, turns, path, version.weights_hash)
         await self._process.run_call(call, state.genesis.weights.size_bytes)
         await asyncio.to_thread(cache.record_snapshot, version.weights_hash)
@@ -281,7 +291,7 @@ class VersionRebuilder:
         path = partial_path or self._create_download_path()
         try:
             for is_resumed in (True, False) if partial_path else (False,):
-                await _require_free_space(path.parent, size_bytes - count_stored_bytes(path))
+                await require_free_space(path.parent, size_bytes - count_stored_bytes(path))
                 await _complete_file(session, url, path, size_bytes, timeout_s)
                 async with self._verification_lock:
                     if await self._verify_weights(path, version.weights_hash):
@@ -311,7 +321,7 @@ class VersionRebuilder:
         max_bytes = max(parameters.max_upload_bytes for parameters in state.parameter_history)
         max_bytes += state.genesis.weights.size_bytes  # An inverse has more bits than a turn.
         path = self._create_download_path()
-        await _require_free_space(path.parent, max_bytes)
+        await require_free_space(path.parent, max_bytes)
 
         async def download_blob(base_url: str) -> None:
             url = f"{base_url}/{key}"
@@ -334,7 +344,7 @@ class VersionRebuilder:
         return self._snapshots.directory / f".{secrets.token_hex(8)}{TEMPORARY_SUFFIX}"
 
 
-async def _require_free_space(directory: Path, size_bytes: int) -> None:
+async def require_free_space(directory: Path, size_bytes: int) -> None:
     """Refuse a write that would fill the disk, even if only until its temporary file is deleted."""
     await asyncio.to_thread(recreate_directory, directory)
     free_bytes = (await asyncio.to_thread(shutil.disk_usage, directory)).free

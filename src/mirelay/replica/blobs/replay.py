@@ -19,10 +19,14 @@ from typing import NamedTuple, cast
 
 from blake3 import blake3
 
+from mirelay.client.lineage_average import LineageAverage
+from mirelay.protocol.averages import StoredAverage
+from mirelay.protocol.records import Version
 from mirelay.protocol.types import T
 from mirelay.storage.blobs import BlobCorruptError, BlobMissingError
 from mirelay.storage.files import is_unreadable_file_error
-from mirelay.storage.snapshots import read_snapshot, write_snapshot
+from mirelay.storage.snapshots import get_snapshot_path, read_snapshot, write_snapshot
+from mirelay.weights.model_weights import Weights
 from mirelay.weights.segment import apply_segments
 from mirelay.weights.snapshot import load_weights
 
@@ -51,15 +55,45 @@ def replay_turns(
     """Apply `turns` to the snapshot at `base_path`. The result must have `weights_hash`."""
     weights = load_weights(base_path)
     for turn in turns:
-        segments = (_read_segment(*segment) for segment in turn.segments)
-        apply_segments(
-            weights,
-            segments,
-            parent_hash=turn.parent_hash,
-            turn_id=turn.turn_id,
-            scale_percent=turn.scale_percent,
-        )
+        _apply_turn(weights, turn)
     write_snapshot(output_path, weights, weights_hash)
+
+
+def replay_average(
+    directory: Path,
+    base: StoredAverage | None,
+    parent_path: Path,
+    records: Sequence[Version],
+    turns: Sequence[TurnFiles],
+) -> StoredAverage:
+    """Add `records` to `base`, or to the weights of their parent. Averages are in `directory`."""
+    weights = load_weights(parent_path)
+    if base is None:
+        average = LineageAverage(weights.copy())
+    elif start := read_snapshot(get_snapshot_path(directory, base.average_hash), base.average_hash):
+        average = LineageAverage(start, base.version_ranges)
+    else:
+        raise ValueError(f"the average at version {base.version} is damaged")
+    for record, turn in zip(records, turns, strict=True):
+        parent = weights if record.inverted_version is None else weights.copy()
+        _apply_turn(weights, turn)
+        average.add_version(record, parent, weights)
+    if (actual_hash := weights.compute_hash()) != (last := records[-1]).weights_hash:
+        raise ValueError(f"weights have hash {actual_hash}, expected {last.weights_hash}")
+    average_hash = average.weights.compute_hash()
+    write_snapshot(get_snapshot_path(directory, average_hash), average.weights, average_hash)
+    return StoredAverage(last.version, last.weights_hash, average_hash, (*average.version_ranges,))
+
+
+def _apply_turn(weights: Weights, turn: TurnFiles) -> None:
+    segments = (_read_segment(*segment) for segment in turn.segments)
+    apply_segments(
+        weights,
+        segments,
+        parent_hash=turn.parent_hash,
+        turn_id=turn.turn_id,
+        scale_percent=turn.scale_percent,
+    )
 
 
 def _read_segment(blob_hash: str, path: Path) -> bytes:

@@ -118,7 +118,7 @@ export function createVersionPage({ record, turn, revert, undone_by }, overview)
     createNote(`A safetensors file. Its weights hash, which is not the file's SHA-256, is ${weights_hash}.`),
     createNote("Once you have joined, this checks that hash against the ledger, and writes an identical file:"),
     createCommand(`mirelay model export --version ${version}`),
-    createNote("The published quality is that of the mean of the latest versions, which mirelay model export writes."),
+    createNote("The published quality is that of the running average of the versions, which mirelay model export writes."),
     createPager("version", version, 0, overview.ledger.status.version),
   ];
   return [

@@ -60,6 +60,10 @@ class DataDirectory:
     def checkpoint_directory(self) -> Path:
         return self.root / "checkpoints"
 
+    @property
+    def average_directory(self) -> Path:
+        return self.root / "averages"
+
 
 def initialize_data_directory(
     directory: Path, genesis: Genesis, blob_paths: Iterable[Path]

@@ -7,10 +7,12 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from mirelay.protocol.node_config import ReplicaConfig
+from mirelay.replica.blobs.averages import AverageStore
 from mirelay.replica.blobs.checkpoint_manager import CheckpointManager
 from mirelay.replica.blobs.repair import BlobRepair
 from mirelay.replica.blobs.served_files import ServedFiles
 from mirelay.replica.event_log import log_entries
+from mirelay.replica.routes.averages import create_average_routes
 from mirelay.replica.routes.batches import POLL_BATCH_PATH, REQUEST_BATCH_PATH
 from mirelay.replica.routes.dashboard import DashboardApi
 from mirelay.replica.routes.forwarding import Forwarder
@@ -39,6 +41,7 @@ def create_applications(
     repair: BlobRepair,
     checkpoint_manager: CheckpointManager,
     files: ServedFiles,
+    averages: AverageStore,
     quotas: Quotas,
     pacer: BulkPacer,
     session: aiohttp.ClientSession,
@@ -57,6 +60,7 @@ def create_applications(
     routes = [
         *status_api.routes,
         *read_api.routes,
+        *create_average_routes(runtime.core, averages),
         *dashboard_api.routes,
         *PageApi(runtime.core, dashboard_api, config.ca_file.read_text(encoding="ascii")).routes,
         *write_api.routes,

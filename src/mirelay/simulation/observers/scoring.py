@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 import torch
 
-from mirelay.client.lineage_mean import LineageMean
+from mirelay.client.averages import AverageReader
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.simulation.history import HistoryWriter, VersionScored
@@ -18,7 +18,6 @@ from mirelay.simulation.progress import wait_for_version
 from mirelay.tasks.compute.backend_selection import select_evaluation_backend
 from mirelay.tasks.task import Batch, Dataset, MetricTask, Task
 from mirelay.tasks.training.runner import ModelRunner
-from mirelay.validation.turn_settings import load_turn_settings
 from mirelay.weights.model_weights import Weights
 
 _MAX_SHARD_COUNT = 8
@@ -90,29 +89,17 @@ class VersionScorer:
         history: HistoryWriter,
     ) -> None:
         self._client = client
-        self._synchronizer = WeightsSynchronizer(client, directory)
+        self._averages = AverageReader(client, WeightsSynchronizer(client, directory), directory)
         self._test_set = test_set
         self._thread_count = thread_count
         self._history = history
-        self._versions: dict[int, Weights] = {}  # Those of the last average.
 
     async def score_version(self, version: int) -> float:
         # The caller may have read a replica that is further ahead.
         await wait_for_version(self._client, version)
-        recipe, _ = load_turn_settings(self._test_set.task, await self._client.get_recipe())
-        synchronizer, version_count = self._synchronizer, recipe.count_export_versions(version)
-        lineage, mean = (
-            (await synchronizer.get_lineage(version, version_count))[::-1],
-            LineageMean(),
-        )
-        self._versions = {
-            item.version: self._versions.get(item.version)
-            or await synchronizer.get_weights(item.version)
-            for item in lineage
-        }
-        for item in lineage:
-            await asyncio.to_thread(mean.add_version, item, self._versions[item.version])
-        weights = mean.get_weights()
+        refit = await self._client.get_bias_refit()
+        average = await self._averages.get_average(version)
+        weights = average.apply_bias_refit(refit if refit and refit.version <= version else None)
         score = await asyncio.to_thread(self._test_set.score_weights, weights, self._thread_count)
         self._history.write_record(VersionScored(version, *score))
         return score.test_loss

@@ -1,0 +1,60 @@
+"""Measures the exported model on the secret examples, and refits a classifier's biases."""
+
+import numpy as np
+from msgspec import UNSET, UnsetType
+
+from mirelay.client.errors import InvalidResponseError
+from mirelay.client.network_client import NetworkClient
+from mirelay.protocol import averages
+from mirelay.protocol.commands import ReportEvaluation
+from mirelay.protocol.evaluations import create_evaluation
+from mirelay.protocol.records import Evaluation, Turn
+from mirelay.tasks.task import Dataset
+from mirelay.tasks.training.bias_refit import fit_bias_offsets
+from mirelay.tasks.training.quality import measure_quality
+from mirelay.validation.raising_examples import run_without_raising_examples
+from mirelay.validation.secret_sample import select_evaluation_indices
+from mirelay.validator.versions import VersionReader
+from mirelay.validator.worker import Worker
+
+_MAX_REFIT_EXAMPLE_COUNT = 16_384
+
+
+class Evaluator:
+    def __init__(self, client: NetworkClient, worker: Worker, reader: VersionReader) -> None:
+        self._client, self._worker, self._reader = client, worker, reader
+
+    async def evaluate_turn(self, turn: Turn, subject_hash: str) -> ReportEvaluation:
+        if turn.version is None:
+            raise InvalidResponseError("The job has no version.")
+        is_first = (await self._client.get_status()).evaluation is None
+        initial = (await self.evaluate_average(0))[0] if is_first else None
+        evaluation, bias_refit = await self.evaluate_average(turn.version)
+        return ReportEvaluation(turn.turn_id, subject_hash, evaluation, initial, bias_refit)
+
+    async def evaluate_average(
+        self, version: int
+    ) -> tuple[Evaluation, averages.BiasRefit | UnsetType]:
+        """The evaluation omits the refit, whose own examples would overstate its gain."""
+        worker, average = self._worker, await self._reader.get_average(version)
+        runner, weights = worker.runner, average.weights
+
+        def measure_average(dataset: Dataset) -> tuple[Evaluation, averages.BiasRefit | UnsetType]:
+            indices = select_evaluation_indices(dataset)
+            loss, metrics = measure_quality(
+                runner, weights, dataset, indices, allows_slow_metrics=True
+            )
+            rates = metrics.get("accuracy"), metrics.get("word_error_rate")
+            count = max(len(average.list_versions()), 1)
+            evaluation = create_evaluation(version, count, loss, *rates)
+            indices = np.random.default_rng(0).permutation(len(dataset))[:_MAX_REFIT_EXAMPLE_COUNT]
+            offsets = fit_bias_offsets(runner, weights, dataset, indices) if version else None
+            if offsets is None or len(offsets.values) > averages.MAX_BIAS_COUNT:
+                return evaluation, UNSET
+            steps = np.nan_to_num(offsets.values * averages.BIAS_STEPS_PER_UNIT).round()
+            steps = steps.clip(-averages.MAX_BIAS_STEP_COUNT, averages.MAX_BIAS_STEP_COUNT)
+            return evaluation, averages.BiasRefit(version, offsets.tensor_name, (*map(int, steps),))
+
+        return await worker.run_function(
+            run_without_raising_examples, runner, worker.secret_data, [weights], measure_average
+        )
