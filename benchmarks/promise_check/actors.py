@@ -7,7 +7,7 @@ import random
 from benchmarks.promise_check.ledger_checker import Json, compute_request_id
 from benchmarks.promise_check.recorder import RETRYABLE_STATUSES, Client, Recorder
 
-CLIENT_VERSION = 3
+CLIENT_VERSION = 5
 _WHOLE_MODEL_SHARE = 0.05
 _BURST_LENGTH = 16
 _DROPOUT_INTERVAL_S = 60

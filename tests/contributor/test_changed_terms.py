@@ -60,13 +60,13 @@ async def test_higher_deposit_stops_the_contributor_until_it_is_accepted(tmp_pat
                     await command
 
 
-async def test_operator_can_require_a_client_after_release_0_4_0(tmp_path):
-    """F2238: that release has client version 3."""
+async def test_client_of_an_earlier_release_is_refused_whatever_the_parameters(tmp_path):
+    """F2238: client version 3 adds too little noise, and 4 cannot replay a scaled version."""
     async with run_network(tmp_path, window_ms=600_000) as network:
-        await network.operator.change_parameters({"min_client_version": 4}, "")
+        await network.operator.change_parameters({"min_client_version": 3}, "")
         state = await network.create_account()
         with pytest.raises(RequestError, match="client_outdated"):
-            await network.client.submit_request(state.load_key(), JoinQueue(client_version=3))
+            await network.client.submit_request(state.load_key(), JoinQueue(client_version=4))
         await network.contribute(state)
         assert (await network.client.get_head()).version == 1
 

@@ -1,6 +1,8 @@
 """Applies commands to a `Ledger` in memory, with deterministic keys and nonces."""
 
+import contextlib
 import itertools
+from unittest import mock
 
 import msgspec
 from blake3 import blake3
@@ -8,7 +10,7 @@ from msgspec.structs import replace
 
 from mirelay.ledger.machine import Ledger, create_genesis_entry
 from mirelay.ledger.rules.undoing import find_due_undo
-from mirelay.protocol import commands, events
+from mirelay.protocol import commands, events, rules_versions
 from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.entries import Proposal, decode_body
 from mirelay.protocol.network import (
@@ -111,6 +113,14 @@ class LedgerDriver:
         for key in CONTRIBUTORS:
             driver.redeem_voucher(key, INITIAL_BALANCE)
         return driver
+
+    @classmethod
+    @contextlib.contextmanager
+    def create_retired(cls, **overrides):
+        """Yield a ledger that this code decides as rules 5, and upgrade it after the block."""
+        with mock.patch.object(rules_versions, "MIN_RULES_VERSION", 5):
+            yield (driver := cls.create_funded(rules_version=5, **overrides))
+        driver.apply(commands.UpgradeRules(rules_versions.MIN_RULES_VERSION, "0"))
 
     def apply(self, *command_list, elapsed_ms=0):
         entry = self.ledger.fork().apply_proposal(

@@ -104,7 +104,9 @@ class PromiseOracle:
                 if self.is_restoring:
                     assert steering.rate_factor == self._find_surviving_steering().rate_factor
                 else:
-                    assert 0.5 <= steering.rate_factor / self.steering_history[-1].rate_factor <= 2
+                    previous_micros = self.steering_history[-1].rate_factor_micros
+                    halved_micros = max((previous_micros + 1) // 2, 31_250)
+                    assert steering.rate_factor_micros in (previous_micros, halved_micros)
                 self.steering_history.append(steering)
             case events.RoleChanged():
                 assert not self.pending_undo_ids

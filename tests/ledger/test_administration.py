@@ -125,9 +125,8 @@ def test_voided_turn_of_an_excluded_account_issues_no_ticket(driver):
     assert (driver.state.tickets, driver.get_balance(HOLDER)) == ({}, INITIAL_BALANCE)
 
 
-@pytest.mark.parametrize("rules_version", [4, 5])
-def test_closing_pays_earned_rewards_and_returns_every_deposit_and_bond(rules_version):
-    driver = LedgerDriver.create_funded(rules_version=rules_version)
+def test_closing_pays_earned_rewards_and_returns_every_deposit_and_bond():
+    driver = LedgerDriver.create_funded()
     audited_id, challenged_id = driver.complete_turn(HOLDER), driver.complete_turn(SUCCESSOR)
     driver.report_audit(audited_id)
     driver.start_challenge(challenged_id)
@@ -142,7 +141,7 @@ def test_closing_pays_earned_rewards_and_returns_every_deposit_and_bond(rules_ve
     early_commands = find_overdue_turns(driver.state, driver.state.time_ms + 1)
     assert get_refusal_code(driver.apply(*early_commands)) is ErrorCode.STATE_CONFLICT
     assert driver.get_settlement(challenged_id) is None
-    driver.apply(*early_commands if rules_version == 5 else (), elapsed_ms=1)
+    driver.apply(*early_commands, elapsed_ms=1)
     assert driver.get_settlement(challenged_id) == (Outcome.VOIDED, 0, DEPOSIT, 0)
     for key in CONTRIBUTORS:
         driver.send(key, commands.WithdrawCredits(driver.get_balance(key), ""))

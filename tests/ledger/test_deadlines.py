@@ -1,9 +1,7 @@
 """An idle leader appends an entry at each deadline, and only then."""
 
-from mirelay.ledger.machine import MAX_SETTLED_TURN_COUNT
 from mirelay.ledger.rules.deadlines import has_expired_deadline
-from mirelay.protocol import commands
-from tests.ledger.driver import OPERATOR, WINDOW_MS, LedgerDriver
+from tests.ledger.driver import WINDOW_MS
 
 GATE_TIMEOUT_MS = 1000
 
@@ -28,16 +26,3 @@ def test_delayed_deposit_has_a_tick(driver):
 def test_supported_challenge_has_a_tick_for_its_own_validator(driver):
     driver.report_first_test(driver.start_challenge(driver.complete_turn()), is_supported=True)
     assert list_tick_times(driver) == [GATE_TIMEOUT_MS]
-
-
-def test_closed_network_ticks_until_its_overdue_turns_are_settled():
-    driver = LedgerDriver.create_funded(rules_version=4)  # Later, the leader voids them.
-    driver.change_parameters(max_audit_backlog=1000)
-    driver.send(OPERATOR, commands.FundPool(100_000))
-    key = driver.add_account(balance=100_000)
-    for _ in range(MAX_SETTLED_TURN_COUNT + 1):
-        driver.complete_turn(key)
-    driver.send(OPERATOR, commands.CloseNetwork(""))
-    overdue_ms = WINDOW_MS + GATE_TIMEOUT_MS
-    assert list_tick_times(driver) == [overdue_ms, overdue_ms + 100]
-    assert not driver.state.open_turns

@@ -1,7 +1,5 @@
 """F1723: challenges that cannot be upheld must not raise the bond of others for free."""
 
-import pytest
-
 from mirelay.ledger.rules.review import compute_bond
 from mirelay.protocol.commands import ReportChallenge
 from mirelay.protocol.reasons import Reason
@@ -28,11 +26,10 @@ def stack_dormant_challenges(driver, turn_ids):
     return bond, balance - driver.get_balance(key)
 
 
-@pytest.mark.parametrize(("rules_version", "losses"), [(4, (0, 0)), (5, (4 + 8, 2 + 4 + 8))])
-def test_only_one_doubled_bond_of_a_turn_returns(rules_version, losses):
-    driver = LedgerDriver.create_funded(rules_version=rules_version)
+def test_only_one_doubled_bond_of_a_turn_returns():
+    driver = LedgerDriver.create_funded()
     turn_id = driver.complete_turn()
-    for loss in losses:
+    for loss in (4 + 8, 2 + 4 + 8):
         assert stack_dormant_challenges(driver, [turn_id] * 4) == (16 * BOND, loss * BOND)
     assert stack_dormant_challenges(driver, [turn_id]) == (2 * BOND, 0)
 

@@ -34,8 +34,8 @@ def run_leader(driver, duration_ms, *, is_audit_taken=True):
         driver.advance_time(POLL_INTERVAL_MS)
 
 
-def create_driver(rules_version=5, *, is_reverted=True):
-    driver = LedgerDriver.create_funded(rules_version=rules_version)
+def create_driver(*, is_reverted=True):
+    driver = LedgerDriver.create_funded()
     driver.complete_turn()
     if is_reverted:
         driver.send(OPERATOR, commands.RevertVersion(1, "Its audit always fails."))
@@ -49,12 +49,9 @@ def test_reverted_turn_without_an_audit_leaves_the_backlog():
     assert not driver.state.tickets
 
 
-@pytest.mark.parametrize(
-    ("rules_version", "is_reverted", "is_audit_taken"),
-    [(4, True, True), (5, False, True), (5, True, False)],
-)
-def test_any_other_turn_still_awaits_its_audit(rules_version, is_reverted, is_audit_taken):
-    driver = create_driver(rules_version, is_reverted=is_reverted)
+@pytest.mark.parametrize(("is_reverted", "is_audit_taken"), [(False, True), (True, False)])
+def test_any_other_turn_still_awaits_its_audit(is_reverted, is_audit_taken):
+    driver = create_driver(is_reverted=is_reverted)
     run_leader(driver, 2 * FAILING_AUDIT_TIMEOUT_MS, is_audit_taken=is_audit_taken)
     assert len(driver.state.unaudited_turns) == 1
 

@@ -10,15 +10,9 @@ from mirelay.protocol.records import TurnState
 from tests.ledger.driver import DEPOSIT, HOLDER, OPERATOR, SUCCESSOR, LedgerDriver, get_refusal_code
 
 
-@pytest.mark.parametrize(
-    ("rules_version", "max_version", "expected_count"), [(5, 5, 2), (5, 4, 1), (4, 4, 2)]
-)
-def test_inverse_voids_the_turns_that_would_exceed_max_version(
-    rules_version, max_version, expected_count
-):
-    driver = LedgerDriver.create_funded(
-        rules_version=rules_version, pipeline_depth=2, max_version=max_version
-    )
+@pytest.mark.parametrize(("max_version", "expected_count"), [(5, 2), (4, 1)])
+def test_inverse_voids_the_turns_that_would_exceed_max_version(max_version, expected_count):
+    driver = LedgerDriver.create_funded(pipeline_depth=2, max_version=max_version)
     for _ in range(2):
         driver.report_audit(driver.complete_turn(driver.add_account()))
     turn_ids = [driver.start_turn(key) for key in (HOLDER, SUCCESSOR)]
@@ -31,38 +25,31 @@ def test_inverse_voids_the_turns_that_would_exceed_max_version(
         assert SUCCESSOR.public_key in driver.state.tickets
 
 
-@pytest.mark.parametrize(
-    ("rules_version", "expected_code"), [(5, ErrorCode.TURN_CLOSED), (4, ErrorCode.STATE_CONFLICT)]
-)
-def test_request_for_a_deferred_turn_is_told_that_it_ended(rules_version, expected_code):
-    driver = LedgerDriver.create_funded(rules_version=rules_version)
+def test_request_for_a_deferred_turn_is_told_that_it_ended():
+    driver = LedgerDriver.create_funded()
     _, turn = driver.withdraw_turn(), driver.withdraw_turn()
     assert turn.state is TurnState.DEFERRED
-    assert get_refusal_code(driver.submit_turn(HOLDER, turn.turn_id)) is expected_code
+    assert get_refusal_code(driver.submit_turn(HOLDER, turn.turn_id)) is ErrorCode.TURN_CLOSED
 
 
-@pytest.mark.parametrize("rules_version", [4, 5])
-def test_only_rules_5_void_a_turn_in_training(rules_version):
-    driver = LedgerDriver.create_funded(rules_version=rules_version)
+def test_leader_can_void_a_turn_in_training():
+    driver = LedgerDriver.create_funded()
     driver.apply(commands.VoidTurn(turn_id := driver.start_turn(), (Reason("outage"),)))
-    expected = ("voided", 0, DEPOSIT, 0) if rules_version == 5 else None
-    assert driver.get_settlement(turn_id) == expected
+    assert driver.get_settlement(turn_id) == ("voided", 0, DEPOSIT, 0)
 
 
-@pytest.mark.parametrize("rules_version", [4, 5])
-def test_undo_of_an_overturn_can_be_postponed_without_losing_later_turns(rules_version):
-    driver = LedgerDriver.create_funded(rules_version=rules_version)
+def test_undo_of_an_overturn_can_be_postponed_without_losing_later_turns():
+    driver = LedgerDriver.create_funded()
     for _ in range(2):
         driver.report_audit(driver.complete_turn(driver.add_account()))
     driver.overturn_turn(1)
     driver.send(OPERATOR, commands.CancelUndo(1))
-    assert (find_submission_blocker(driver.state) is None) == (rules_version == 5)
-    if rules_version == 5:
-        driver.complete_turn(driver.add_account())
-        driver.undo_version(1)
-        driver.report_undo()
-        assert driver.state.head.inverted_version == 1
-        assert driver.state.is_in_lineage(2) and driver.state.is_in_lineage(3)
+    assert find_submission_blocker(driver.state) is None
+    driver.complete_turn(driver.add_account())
+    driver.undo_version(1)
+    driver.report_undo()
+    assert driver.state.head.inverted_version == 1
+    assert driver.state.is_in_lineage(2) and driver.state.is_in_lineage(3)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="F1786: an undo has no timeout")

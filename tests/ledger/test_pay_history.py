@@ -33,12 +33,11 @@ def test_accounts_with_the_latest_turns_hardly_raise_the_scale():
     assert run_group_turns(driver, 1, 1, HONEST_SCORE) >= 0.75 * HONEST_REWARD
 
 
-@pytest.mark.parametrize(("rules_version", "expected_reward"), [(5, HONEST_REWARD), (4, 17)])
-def test_accounts_with_the_latest_turns_do_not_raise_the_scale(rules_version, expected_reward):
-    driver = LedgerDriver.create_funded(rules_version=rules_version)
+def test_accounts_with_the_latest_turns_do_not_raise_the_scale():
+    driver = LedgerDriver.create_funded()
     run_group_turns(driver, 32, 128, HONEST_SCORE)
     run_group_turns(driver, 3, 32, 5 * HONEST_SCORE)
-    assert run_group_turns(driver, 1, 1, HONEST_SCORE) == expected_reward
+    assert run_group_turns(driver, 1, 1, HONEST_SCORE) == HONEST_REWARD
 
 
 def test_many_accounts_with_few_turns_do_not_lower_the_scale():

@@ -4,7 +4,7 @@ from mirelay.ledger.pages import create_network_page
 from mirelay.protocol import commands
 from mirelay.protocol.enrollment import Enrollment
 from mirelay.protocol.errors import ErrorCode
-from tests.ledger.driver import DEPOSIT, OPERATOR, LedgerDriver, create_key, get_refusal_code
+from tests.ledger.driver import DEPOSIT, OPERATOR, create_key, get_refusal_code
 from tests.support.known_bugs import expect_failure
 from tests.support.ledger.sponsorship import count_redemptions, publish_voucher
 
@@ -53,10 +53,3 @@ def test_enrollment_that_was_read_before_a_revocation_does_not_undo_it(driver):
         OPERATOR, commands.SetEnrollment(Enrollment("https://a.example/b.whl"), revision)
     )
     assert get_refusal_code(entry) is ErrorCode.STATE_CONFLICT
-
-
-def test_rules_4_refuse_an_enrollment_with_a_revision_as_their_release_does():
-    driver = LedgerDriver(rules_version=4)
-    assert create_network_page(driver.state, "").enrollment_revision is None
-    entry = driver.send(OPERATOR, commands.SetEnrollment(Enrollment(), 1))
-    assert get_refusal_code(entry) is ErrorCode.MALFORMED_REQUEST

@@ -70,32 +70,25 @@ def test_wording_that_the_rule_reads_is_unchanged(driver):
     assert driver.state.turns[1].settlement.explanation == expected
 
 
-def test_network_that_stopped_under_rules_4_reports_it_and_resumes_at_the_activation():
-    driver = LedgerDriver.create_funded(rules_version=4)
+def test_network_whose_turns_all_fail_reports_it_and_halves_its_rate():
+    driver = LedgerDriver.create_funded()
     withdraw_turns(driver, add_accounts(driver, 12))
     stalls = list_stalls([REPLICA], create_network_status(driver.state), SCHEDULER)
     assert stalls[0].code == "turns_failing"
-    assert take_job(driver) is None
-    assert get_refusal_code(report_halved_rate(driver, 12)) is ErrorCode.STATE_CONFLICT
-    driver.send(OPERATOR, commands.ActivateRules(5))
     report_halved_rate(driver, take_job(driver).turn.turn_id)
     assert driver.state.steering.rate_factor == 1 / 2
 
 
-def double_rate_twice(driver):
+def halve_rate_twice(driver):
     for factor in (2, 4):
         add_versions(driver, 4)
-        driver.report_steering(rate_factor_micros=factor * 1_000_000, limits_json=str(factor))
+        driver.report_steering(rate_factor_micros=1_000_000 // factor, limits_json=str(factor))
 
 
-@pytest.mark.parametrize(
-    ("rules_version", "version", "expected_revision"), [(5, 4, 0), (5, 5, 1), (5, 9, 2), (4, 4, 2)]
-)
-def test_revert_returns_to_the_record_of_the_surviving_lineage(
-    rules_version, version, expected_revision
-):
-    driver = LedgerDriver.create_funded(rules_version=rules_version)
-    double_rate_twice(driver)
+@pytest.mark.parametrize(("version", "expected_revision"), [(4, 0), (5, 1), (9, 2)])
+def test_revert_returns_to_the_record_of_the_surviving_lineage(version, expected_revision):
+    driver = LedgerDriver.create_funded()
+    halve_rate_twice(driver)
     add_versions(driver, 1)
     driver.send(OPERATOR, commands.RevertVersion(version, ""))
     assert driver.state.head.restored_version == version - 1
@@ -103,7 +96,7 @@ def test_revert_returns_to_the_record_of_the_surviving_lineage(
 
 
 def test_revert_keeps_the_record_of_a_recipe_change(driver):
-    double_rate_twice(driver)
+    halve_rate_twice(driver)
     driver.change_recipe(steering=Steering(version=8))
     add_versions(driver, 8)
     driver.report_steering(rate_factor_micros=500_000, limits_json="3")

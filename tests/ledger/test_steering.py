@@ -13,14 +13,16 @@ from tests.support.ledger.steering import add_versions
 KINDS = (JobKind.STEERING,)
 
 
-def test_reports_are_due_at_version_4_and_every_8_versions(driver):
-    for _ in range(25):
+def test_reports_are_due_at_version_4_and_then_at_growing_intervals(driver):
+    driver.send(OPERATOR, commands.FundPool(10**6))
+    for _ in range(200):
         add_versions(driver, 1)
         job = JobTable(driver.state).take_job(0, 0, KINDS)
         revision = driver.state.steering_revision
         driver.report_steering()
         assert driver.state.steering_revision == revision + (job is not None)
-    assert [item.version for item in driver.state.steering_history] == [0, 4, 8, 16, 24]
+    versions = [item.version for item in driver.state.steering_history]
+    assert versions == [0, 4, *range(8, 128, 8), *range(128, 200, 16)]
 
 
 def test_job_and_report_outlast_later_versions(driver):
@@ -45,8 +47,10 @@ def test_job_outlasts_the_gate_timeout(driver):
     assert jobs.record_poll(0, job.job_id, 2 * driver.state.parameters.gate_timeout_ms) == job
 
 
-@pytest.mark.parametrize(("step", "expected"), [(2, 8), (1 / 2, 1 / 32), (2.01, 1), (0.49, 1)])
-def test_rate_is_bounded_for_each_report_and_in_total(driver, step, expected):
+@pytest.mark.parametrize(
+    ("step", "expected"), [(1 / 2, 1 / 32), (2, 1), (1.01, 1), (0.75, 1), (0.49, 1)]
+)
+def test_report_can_only_keep_or_halve_the_rate(driver, step, expected):
     for _ in range(6):
         add_versions(driver, 8)
         factor = int(step * driver.state.steering.rate_factor_micros)
@@ -76,9 +80,9 @@ def test_revert_or_recipe_change_replaces_the_running_job(driver, intervene):
 
 def test_recipe_change_keeps_or_replaces_the_record(driver):
     add_versions(driver, 4)
-    driver.report_steering(rate_factor_micros=2_000_000)
+    driver.report_steering(rate_factor_micros=500_000)
     driver.change_recipe()
-    assert driver.state.steering.rate_factor == 2
+    assert driver.state.steering.rate_factor == 1 / 2
     entry = driver.change_recipe(steering=Steering(version=5))
     assert get_refusal_code(entry) is ErrorCode.STATE_CONFLICT
     driver.change_recipe(steering=Steering(version=4))

@@ -3,8 +3,7 @@
 import pytest
 
 from mirelay.protocol.commands import ReportAudit
-from mirelay.protocol.errors import ErrorCode
-from tests.ledger.driver import VALIDATORS, WINDOW_MS, LedgerDriver, get_refusal_code
+from tests.ledger.driver import VALIDATORS, WINDOW_MS, LedgerDriver
 
 
 def run_turn(driver, size_percent):
@@ -27,10 +26,3 @@ def test_reward_follows_the_size_relative_to_recent_turns(recent_size, size, exp
     for _ in range(8):
         run_turn(driver, recent_size)
     assert run_turn(driver, size) == expected_reward
-
-
-def test_rules_4_refuse_a_size():
-    driver = LedgerDriver.create_funded(rules_version=4)
-    turn_id = driver.complete_turn()
-    report = ReportAudit(turn_id, driver.hash_turn(turn_id), 50_000, 1024, size_percent=50)
-    assert get_refusal_code(driver.send(VALIDATORS[1], report)) is ErrorCode.MALFORMED_REQUEST

@@ -71,7 +71,7 @@ def test_rehashed_entry_with_an_invented_transfer_fails(settled_driver):
 @pytest.mark.parametrize(
     ("forged_events", "expected_message"),
     [
-        ((), "rules_version=1, but 5 is active"),
+        ((), "rules_version=1, but 6 is active"),
         ((events.Transfer("external", "a", 1),), "do not follow from its commands"),
     ],
 )

@@ -1,9 +1,7 @@
 """The directories that `write_network` creates."""
 
-import dataclasses
 import re
 import stat
-from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -11,7 +9,6 @@ from msgspec.structs import replace
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.operator.administration import Operator
 from mirelay.operator.configuration.specification import ReplicaSpecification
-from mirelay.operator.genesis import directories
 from mirelay.operator.genesis.creation import initialize_network
 from mirelay.operator.genesis.directories import write_network
 from mirelay.operator.recovery.backup import create_backup
@@ -63,20 +60,6 @@ def test_node_directory_is_self_contained_with_keys_outside_data(
         config.signing_key_file,
     ):
         assert (path.parent, path.is_file()) == (directory, True)
-
-
-@pytest.mark.parametrize(("epsilon", "expected_version"), [(None, 3), (8.0, 4)])
-def test_private_network_refuses_clients_of_release_0_4_0(
-    specification, tmp_path, monkeypatch, epsilon, expected_version
-):
-    """F2238."""
-    model = create_stub_model()
-    settings = {"optimizer": "natural", "epoch_limit": 1, "learning_rate": 1.0}
-    model = dataclasses.replace(model, recipe=replace(model.recipe, epsilon=epsilon, **settings))
-    create_entry = Mock(wraps=directories.create_genesis_entry)
-    monkeypatch.setattr(directories, "create_genesis_entry", create_entry)
-    write_network(specification, model, tmp_path / "network")
-    assert create_entry.call_args.args[0].parameters.min_client_version == expected_version
 
 
 def test_replica_binds_to_loopback_unless_specified(layout):

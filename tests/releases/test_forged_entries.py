@@ -8,36 +8,49 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from mirelay.ledger.decisions import decide_command
 from mirelay.ledger.machine import Ledger
 from mirelay.ledger.rules.review import close_challenge
 from mirelay.ledger.rules.settlement import close_turn
 from mirelay.ledger.verification import LedgerVerificationError, verify_ledger
 from mirelay.operator.configuration.layout import SIGNING_KEY_FILE, NetworkLayout
-from mirelay.protocol.commands import ChangeParameters, ChangeRecipe, ReportAudit
+from mirelay.protocol.commands import (
+    ChangeParameters,
+    ChangeRecipe,
+    ReportAudit,
+    ReportChallenge,
+    ReportGate,
+)
+from mirelay.protocol.enrollment import Enrollment
 from mirelay.protocol.entries import HeadStatement
 from mirelay.protocol.events import (
     ChallengeOpened,
     CreditsWithdrawn,
+    EnrollmentChanged,
     MemberReplaced,
     ParametersChanged,
     RecipeChanged,
     RequestApplied,
+    RulesActivated,
     Transfer,
     TurnAudited,
+    TurnDeferred,
 )
 from mirelay.protocol.network import Member, RecipeRecord, Role
-from mirelay.protocol.records import Audit, Challenge, Outcome
+from mirelay.protocol.reasons import Reason
+from mirelay.protocol.records import Audit, Challenge, Deferral, Outcome
 from mirelay.protocol.signing import Purpose
+from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.storage.keys import load_key
 from tests.ledger.driver import forge_entry
 from tests.support.releases.stored_data import extract_archive, load_entries, load_replica_config
-from tests.support.releases.turn_states import ARCHIVE_PATH
+from tests.support.releases.turn_states import ARCHIVE_PATH, RULES_5_ARCHIVE_PATH
 
 LATE_TIME_MS = 10**6  # After every window.
 
 
 class Forger:
-    """Appends an entry to a ledger of 0.3.0, with a valid hash and a replica's signature."""
+    """Appends an entry to a stored ledger, with a valid hash and a replica's signature."""
 
     def __init__(self, directory):
         self._entries = load_entries(directory / "ledger.jsonl")
@@ -46,7 +59,7 @@ class Forger:
         self._key, ledger = load_key(config.signing_key_file), Ledger(self._entries[0])
         for entry in self._entries[1:]:
             ledger.apply_entry(entry)
-        self.state = ledger.state
+        self.ledger, self.state = ledger, ledger.state
         self.challenge = next(iter(ledger.state.open_challenges.values()))
         turn_ids = json.loads((directory / "expected.json").read_text())["turn_ids"]
         self.turns = {name: ledger.state.turns[turn_id] for name, turn_id in turn_ids.items()}
@@ -90,11 +103,19 @@ class Forger:
         return verify_ledger([*(item.encode_json() for item in self._entries), line])
 
 
-@pytest.fixture(scope="module")
-def forger(tmp_path_factory):
-    return Forger(
-        extract_archive(ARCHIVE_PATH, tmp_path_factory.mktemp("stored")) / "holder_submitted"
-    )
+@pytest.fixture(scope="module", params=[3, 5], ids="rules {}".format)
+def forger(request, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("stored")
+    if request.param == 3:
+        return Forger(extract_archive(ARCHIVE_PATH, directory) / "holder_submitted")
+    forger = Forger(extract_archive(RULES_5_ARCHIVE_PATH, directory))
+    forger.turns["successor"] = forger.turns["training"]
+    forger.turns["holder_submitted"] = forger.turns["submitted"]
+    return forger
+
+
+only_rules_3 = pytest.mark.parametrize("forger", [3], indirect=True)
+only_rules_5 = pytest.mark.parametrize("forger", [5], indirect=True)
 
 
 def test_payment_verifies_only_from_the_end_of_its_window(forger):
@@ -112,7 +133,7 @@ def test_payment_verifies_only_from_the_end_of_its_window(forger):
         ("challenged", "precedes the end"),
         ("successor", "cannot follow the state training"),
         ("holder_submitted", "cannot follow the state submitted"),
-        ("refused", "cannot follow the state refused"),
+        ("refused", "cannot follow the state refused|not open"),
         ("paid", "not open"),
     ],
 )
@@ -171,15 +192,17 @@ def test_request_that_a_replica_applies_again_fails(forger, request_type):
 def test_full_reward_for_a_signed_score_of_0_fails(forger):
     turn_id = forger.turns["awaiting_audit"].turn_id
     message = forger.sign_as_validator(ReportAudit(turn_id, "0" * 64, 0))
-    events = [RequestApplied(message.compute_id()), TurnAudited(turn_id, Audit(0, 100, 0))]
+    audit = Audit(0, 100, 0, example_count=0)
+    events = [RequestApplied(message.compute_id()), TurnAudited(turn_id, audit)]
     with pytest.raises(LedgerVerificationError, match="expected reward=0"):
         forger.verify_entry(LATE_TIME_MS, events, [message])
 
 
-def test_rewards_that_the_retired_rules_decided_verify():
-    path = Path(__file__).parent / "archives" / "scored-ledger.jsonl.xz"
+@pytest.mark.parametrize(("name", "rules_version"), [("scored-ledger", 3), ("scored-ledger-5", 5)])
+def test_rewards_that_the_retired_rules_decided_verify(name, rules_version):
+    path = Path(__file__).parent / "archives" / f"{name}.jsonl.xz"
     summary = verify_ledger(lzma.decompress(path.read_bytes()).splitlines())
-    assert (summary.rules_version, summary.version >= 96) == (3, True)
+    assert (summary.rules_version, summary.version >= 96) == (rules_version, True)
 
 
 @pytest.mark.parametrize("name", ["parameters", "calibration"])
@@ -201,6 +224,49 @@ def test_terms_that_differ_from_the_signed_ones_fail(forger, name):
         forger.verify_entry(LATE_TIME_MS, [applied, event_type(revision, forged, "")], [message])
 
 
+@only_rules_5
+@pytest.mark.parametrize(
+    "name", ["fee", "kept reserve", "withheld reward", "rules", "enrollment", "waived bond"]
+)
+def test_forged_event_of_rules_5_fails(forger, name):
+    turn_id, challenge, messages = forger.turns["training"].turn_id, forger.challenge, []
+    events = {
+        "fee": forger.create_closure("training", Outcome.ABANDONED, forfeited=1),
+        "kept reserve": [TurnDeferred(turn_id, Deferral("withdrawn", (), LATE_TIME_MS, 0))],
+        "withheld reward": forger.create_closure("audited", Outcome.VOIDED),
+        "rules": [RulesActivated(3), RulesActivated(5)],
+        "enrollment": [EnrollmentChanged(Enrollment())],
+        "waived bond": close_challenge(challenge, False, ()),
+    }[name]
+    if name == "waived bond":
+        finding = Reason("dormant_attack", {"has_reference_turns": 1})
+        messages = [
+            forger.sign_as_validator(
+                ReportChallenge(challenge.challenge_id, "0" * 64, True, finding)
+            )
+        ]
+        events.insert(0, RequestApplied(messages[0].compute_id()))
+    with pytest.raises(LedgerVerificationError, match=r"its other events|a new signed request"):
+        forger.verify_entry(LATE_TIME_MS, events, messages)
+
+
+@only_rules_5
+@pytest.mark.parametrize(
+    "change", [{"window_end_ms": LATE_TIME_MS}, {"weights_hash": "0" * 64}, {"scale_percent": 1}]
+)
+def test_version_that_differs_from_its_verdict_fails(forger, change):
+    turn = forger.turns["submitted"]
+    report = ReportGate(turn.turn_id, compute_subject_hash(turn))
+    state = forger.ledger.fork().state
+    state.time_ms = LATE_TIME_MS
+    applied, event = decide_command(state, message := forger.sign_as_validator(report))
+    with pytest.raises(LedgerVerificationError, match="signed_head does not describe"):
+        forger.verify_entry(LATE_TIME_MS, [applied, event], [message])  # Only the head is stale.
+    with pytest.raises(LedgerVerificationError, match="without a new signed request"):
+        forger.verify_entry(LATE_TIME_MS, [applied, replace(event, **change)], [message])
+
+
+@only_rules_3
 @pytest.mark.parametrize(
     "fee",
     [

@@ -1,4 +1,4 @@
-"""Replicas of an earlier release that were killed during turns finish them under this one."""
+"""Replicas of an earlier release that were killed during turns settle them under this one."""
 
 import contextlib
 import json
@@ -33,7 +33,7 @@ def directory(tmp_path):
 
 
 async def finish_turns(network, creditor_seed, directory):
-    """Settle the stored turns 1 and 3, and a new turn 5 of the account that was owed a fee."""
+    """Settle the stored turn 1, and a new turn 5 of the account that was owed a fee."""
     validator = ScriptedValidator(NetworkLayout(directory / "network"), directory / "validator")
     creditor = ScriptedContributor(network.client, directory / "creditor")
     creditor.key = SigningKey(bytes.fromhex(creditor_seed))
@@ -42,12 +42,11 @@ async def finish_turns(network, creditor_seed, directory):
         for poller in (validator, creditor):
             stack.push_async_callback(poller.stop_polling)
         validator.start_polling()
-        await validator.report_gate(3)
         await creditor.submit_turn(await creditor.start_turn())
         await validator.report_gate(5)
-        for turn_id in (1, 3, 5):
+        for turn_id in (1, 5):
             await validator.report_audit(turn_id)
-    return [(await network.wait_for_turn(turn_id)).settlement.reward for turn_id in (1, 3, 5)]
+    return [(await network.wait_for_turn(turn_id)).settlement.reward for turn_id in (1, 5)]
 
 
 @pytest.mark.slow
@@ -56,23 +55,25 @@ async def test_open_turns_and_owed_fees_are_paid_and_an_emptied_replica_catches_
     export_path = directory / "upgraded.jsonl"
     async with start_stored_network(directory) as network:
         client, invite = network.client, network.operator.invite
-        standby_settlement = (await network.wait_for_turn(4)).settlement
-        assert (standby_settlement.outcome, standby_settlement.refunded) == ("voided", 400)
+        for turn_id in (4, 3):  # The standby, and the submission.
+            settlement = (await network.wait_for_turn(turn_id)).settlement
+            assert (settlement.outcome, settlement.refunded) == ("voided", 400)
+            expected["accounts"][turn_id - 1]["balance"] += 400
+            expected["accounts"][turn_id - 1]["ticket"] = {"number": turn_id}
         assert [item.pop("owed_fee") for item in expected["accounts"]] == [0, 20, 0, 0]
         expected["accounts"][1]["balance"] += 20
-        expected["accounts"][3]["balance"] += 400
-        expected["accounts"][3]["ticket"] = {"number": 4}
         for stored in expected["accounts"]:
             account = await client.get_account(stored["account_id"])
             assert_preserved(stored, json.loads(msgspec.json.encode(account)))
+        del expected["turns"][2]["state"], expected["turns"][2]["settlement"]
         for stored in expected["turns"][::2]:
             del stored["gate_explanation"]  # Only its entry has the text.
             for name in ("role_changed_ms", "committed_hash", "standby_fee", "carried_fee"):
                 assert not stored.pop(name)
             turn = await client.get_turn(stored["turn_id"])
             assert_preserved(stored, json.loads(msgspec.json.encode(turn)))
-            assert turn.rules_version == 1  # A validator recognizes format 1 by this.
-        assert await finish_turns(network, expected["seeds"][1], directory) == [100, 100, 100]
+            assert turn.rules_version == 1
+        assert await finish_turns(network, expected["seeds"][1], directory) == [100, 100]
 
         await network.stop_replica(2)
         shutil.rmtree(directory / "network/replica-2/data")
@@ -83,7 +84,7 @@ async def test_open_turns_and_owed_fees_are_paid_and_an_emptied_replica_catches_
     stored_hashes = list_entry_hashes(directory / "ledger.jsonl")
     assert list_entry_hashes(export_path)[: len(stored_hashes)] == stored_hashes
     summary = verify_ledger(load_lines(export_path))
-    assert (summary.network_id, summary.version) == (invite.network_id, 3)
+    assert (summary.network_id, summary.version) == (invite.network_id, 2)
     rules_versions = [entry.rules_version for entry in load_entries(export_path)]
     assert summary.retired_entry_count == rules_versions.count(2)  # Format 1 is decided again.
 

@@ -38,5 +38,4 @@ async def test_restored_backup_is_upgraded_and_continues(path, tmp_path):
             (turn,) = await network.contribute(account, network.create_options(32, seed=5))
         await check_continuation(network.client, directory)
     assert old_turn.settlement.outcome == "paid"
-    assert turn.rules_version == max(MIN_RULES_VERSION, old_turn.rules_version)
-    assert turn.version == old_turn.version + 1
+    assert (turn.rules_version, turn.version) == (MIN_RULES_VERSION, old_turn.version + 1)

@@ -1,4 +1,4 @@
-"""Replicas of release 0.3.0 that were killed with a turn in every state open whole, and upgrade."""
+"""Replicas of 0.3.0 and 0.5.0, killed with a turn in every state, open whole and upgrade."""
 
 import asyncio
 import json
@@ -28,6 +28,7 @@ from tests.support.releases.stored_data import (
 )
 from tests.support.releases.turn_states import (
     ARCHIVE_PATH,
+    RULES_5_ARCHIVE_PATH,
     assert_preserved,
     check_continuation,
     wait_for_upgrade,
@@ -52,11 +53,14 @@ OLD_MESSAGES = {
         },
     ),
 }
+PENDING_STATES = ("training", "submitted")
 PAYABLE_NAMES = ("audited", "challenged", "challenge_supported", "awaiting_audit")
 
 
-@pytest.fixture(params=["holder_training", "holder_submitted"])
+@pytest.fixture(params=["holder_training", "holder_submitted", "0.5.0"])
 def directory(request, tmp_path):
+    if request.param == "0.5.0":
+        return extract_archive(RULES_5_ARCHIVE_PATH, tmp_path / "stored")
     return extract_archive(ARCHIVE_PATH, tmp_path / "stored") / request.param
 
 
@@ -85,11 +89,10 @@ async def test_api_returns_what_the_release_returned(directory, expected, old_fo
         for name in POSITION_FIELDS:
             stored[path].pop(name, None)
     statement = stored[f"/v1/accounts/{expected['account_ids']['refused']}/statement"]
-    statement["recent_receipts"][0] |= {"refunded": 400, "forfeited": 0}  # It announced a fee.
+    statement["recent_receipts"][0] |= {"refunded": 400, "forfeited": 0}  # 0.3.0 announced a fee.
+    stored.pop("/v1/payouts?start=0", None)  # This route was removed. Its batch counts as paid.
     async with start_stored_network(directory) as network:
         await network.client.get_head(min_index=len(lines))
-        # This route was removed. The stored batch must still count as paid.
-        assert len(stored.pop("/v1/payouts?start=0")) == 1
         batch = await export_payouts(network.operator, 2, [directory / "payouts-1.csv"])
         assert [payment.amount for payment in batch.payments] == [50]
         for path, response in stored.items():
@@ -115,12 +118,13 @@ async def test_time_and_requests_stop_until_a_majority_is_upgraded(
 
     monkeypatch.setattr(Proposer, "propose_entries", record_advance)
     time_ms = expected["responses"]["/v1/head"]["time_ms"]
+    rules_version = expected["responses"]["/v1/status"]["rules_version"]
     async with start_stored_network(directory) as network:
         # Longer than the interval between the entries that record time.
         await wait_until(get_term_duration_ms, lambda duration_ms: duration_ms > 3000)
         proposer, operator = calls[-1][0], network.operator
         status = await network.client.get_status()
-        assert (status.rules_version, status.time_ms) == (3, time_ms)
+        assert (status.rules_version, status.time_ms) == (rules_version, time_ms)
         assert proposer._clock.time_ms == time_ms
         network_id = operator.invite.network_id
         request = operator.key.sign(network_id, Purpose.REQUEST, commands.FundPool(1))
@@ -129,7 +133,8 @@ async def test_time_and_requests_stop_until_a_majority_is_upgraded(
 
         old_follower_ids.remove((proposer._node.replica_id + 1) % REPLICA_COUNT)
         await wait_for_upgrade(network.client)
-        turn = await network.client.get_turn(expected["turn_ids"]["successor"])
+        turn_ids = expected["turn_ids"]
+        turn = await network.client.get_turn(turn_ids.get("successor") or turn_ids["training"])
         assert turn.settlement.time_ms == time_ms
         await wait_until(network.client.get_status, lambda item: item.time_ms > time_ms)
 
@@ -163,10 +168,11 @@ async def test_old_client_is_refused_finally_only_after_the_upgrade(
 async def check_upgraded_state(client, expected):
     stored, turn_ids = expected["responses"], expected["turn_ids"]
     status, stored_status = await wait_for_upgrade(client), stored["/v1/status"]
-    assert status.parameters.min_client_version == 3  # Old clients' `join` and `check` read it.
+    assert status.parameters.min_client_version == 5  # Old clients' `join` and `check` read it.
     assert status.open_challenge_count == stored_status["open_challenge_count"] == 2
     assert status.books.forfeited_pool == stored_status["books"]["forfeited_pool"]
-    closures = {"training": ("voided", "rules_upgraded"), "refused": ("abandoned", "refused")}
+    closures = dict.fromkeys(PENDING_STATES, ("voided", "rules_upgraded"))
+    closures["refused"] = "abandoned", "refused"
     tickets = {}
     for turn_id in turn_ids.values():
         stored_turn = stored[path := f"/v1/turns/{turn_id}"]
@@ -175,7 +181,7 @@ async def check_upgraded_state(client, expected):
             assert (item.outcome, item.reason_code, item.refunded) == (*closure, 400)
         else:
             assert_preserved(stored_turn, await client._read_json(path, object), path)
-        if stored_turn["state"] == "training":
+        if stored_turn["state"] in PENDING_STATES:
             tickets[stored_turn["account_id"]] = {"number": stored_turn["ticket_number"]}
     assert tickets
     for account_id in expected["account_ids"].values():
@@ -189,8 +195,8 @@ async def check_upgraded_state(client, expected):
         assert after["balance"] + after["locked"] == before["balance"] + before["locked"]
 
 
-async def test_upgrade_keeps_every_credit_and_every_submitted_turn_settles(directory, expected):
-    turn_ids, paid_names = expected["turn_ids"], [*PAYABLE_NAMES]
+async def test_upgrade_keeps_every_credit_and_pays_every_accepted_turn(directory, expected):
+    turn_ids = expected["turn_ids"]
     challenger_key = SigningKey(bytes.fromhex(expected["seeds"]["challenger"]))
     async with start_stored_network(directory) as network:
         await check_upgraded_state(network.client, expected)
@@ -205,12 +211,9 @@ async def test_upgrade_keeps_every_credit_and_every_submitted_turn_settles(direc
                 validator.report_challenge(4, is_upheld=False),
                 validator.report_audit(turn_ids["awaiting_audit"]),
             ]
-            if turn_id := turn_ids.get("holder_submitted"):
-                reports += [validator.report_gate(turn_id), validator.report_audit(turn_id)]
-                paid_names.append("holder_submitted")
             await asyncio.gather(*reports)  # The scheduler selects the order of the jobs.
             await validator.stop_polling()
-        for name in paid_names:
+        for name in PAYABLE_NAMES:
             item = (await network.wait_for_turn(turn_ids[name])).settlement
             assert (item.outcome, item.reward, item.refunded) == ("paid", 100, 400), name
         await check_continuation(network.client, directory)
@@ -220,8 +223,5 @@ async def test_activation_command_changes_nothing(directory):
     async with start_stored_network(directory) as network:
         await wait_for_upgrade(network.client)
         arguments = ("network", "activate-rules", "--directory", directory / "network")
-        exit_code, _, errors, *_ = await run_mirelay_process(*arguments)
-        assert exit_code == 1 and "validator 0 has not reported" in errors
-        assert (await run_mirelay_process(*arguments, "--except", "validator-0"))[0] == 0
         exit_code, output, *_ = await run_mirelay_process(*arguments)
-    assert (exit_code, output.strip()) == (0, "Rules version 5 is already active.")
+    assert (exit_code, output.strip()) == (0, "Rules version 6 is already active.")

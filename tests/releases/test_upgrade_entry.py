@@ -7,6 +7,7 @@ from mirelay.ledger.machine import Ledger
 from mirelay.ledger.statement import create_statement
 from mirelay.protocol.commands import UpgradeRules
 from mirelay.protocol.entries import Proposal, decode_body
+from mirelay.protocol.network import CLIENT_VERSION
 from mirelay.protocol.records import Ticket
 from mirelay.protocol.rules_versions import MIN_RULES_VERSION
 from tests.ledger.rejoins import check_rejoin_entries
@@ -44,17 +45,20 @@ def check_rules_upgrade(ledger):
     assert (compute_holdings(state), state.open_challenges) == (holdings, challenges)
     for turn in turns:
         current = state.turns[turn.turn_id]
-        if turn.state == "training":
+        if turn.state.is_pending:
             assert current.settlement.outcome == "voided"
             if turn.account_id not in state.exclusions:
                 tickets[turn.account_id] = Ticket(turn.ticket_number)
         elif turn.state == "refused":
             assert (current.settlement or current.deferral).reason_code == "refused"
-        elif current.settlement:  # The last entry had no room for its payment.
-            assert (current.settlement.outcome, turn.state) == ("paid", "accepted")
+        elif current.settlement:  # The last entry had no room for its settlement.
+            outcome = current.settlement.outcome
+            assert (outcome, turn.state) in (("paid", "accepted"), ("abandoned", "deferred"))
         else:
             assert current == turn
     assert dict(state.tickets.items()) == tickets
+    assert state.steering.version == 0
+    assert state.parameters.min_client_version == CLIENT_VERSION
     check_rejoin_entries(ledger)
     forfeited = state.balances.compute_books().forfeited_pool
     ledger.apply_proposal(Proposal(state.time_ms + 10**9, ()))
@@ -93,7 +97,7 @@ def test_upgrade_at_every_index_keeps_every_claim(tmp_path):
     assert coverage == {"holder", "standby", "superseded", "spot_check", "carried", "owed"}
 
 
-@pytest.mark.parametrize("archive_path", ARCHIVE_PATHS[1:5], ids=lambda path: path.name)
+@pytest.mark.parametrize("archive_path", ARCHIVE_PATHS[1:], ids=lambda path: path.name)
 def test_upgrade_of_retired_rules_at_every_index_keeps_every_credit(archive_path, tmp_path):
     coverage = set()
     for path in extract_archive(archive_path, tmp_path).rglob("*.jsonl"):
@@ -103,4 +107,5 @@ def test_upgrade_of_retired_rules_at_every_index_keeps_every_credit(archive_path
             ledger.apply_entry(entry)
             if entry.rules_version > 1:
                 coverage |= check_rules_upgrade(ledger.fork())
-    assert coverage == {"training", "submitted", "refused", "accepted"}
+    failed_state = "deferred" if ARCHIVE_PATHS.index(archive_path) > 4 else "refused"
+    assert coverage >= {"training", "submitted", failed_state, "accepted"}

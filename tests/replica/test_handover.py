@@ -239,7 +239,7 @@ def test_upgraded_leader_yields_until_a_majority_can_follow(upgraded_count, expe
     state.rules_version = 3
     support = RulesSupport(state, 0, lambda: 0)
     for index in range(5):
-        support.record_version(Role.REPLICA, index, 3 if index in earlier_ids else 5)
+        support.record_version(Role.REPLICA, index, 3 if index in earlier_ids else 6)
     leader.core.proposer.rules_support.list_earlier_release_ids = support.list_earlier_release_ids
     network.run_for(2 * CONFIRMATION_MS)
     assert network.count_elections() == expected_count

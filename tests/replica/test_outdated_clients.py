@@ -13,7 +13,7 @@ from tests.ledger.driver import HOLDER
 
 @pytest.mark.parametrize(
     ("client_version", "expected_text"),
-    [(1, "Upgrade Mirelay"), (2, "Upgrade Mirelay"), (3, "unknown field"), ("1", "unknown field")],
+    [(1, "Upgrade Mirelay"), (4, "Upgrade Mirelay"), (5, "unknown field"), ("1", "unknown field")],
 )
 def test_removed_field_tells_only_an_outdated_client_to_upgrade(client_version, expected_text):
     core = SimpleNamespace(

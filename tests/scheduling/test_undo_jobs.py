@@ -1,7 +1,5 @@
 """The job of an undo always has the terms that the ledger expects of its verdict (F1716)."""
 
-import pytest
-
 from mirelay.protocol import commands
 from mirelay.protocol.api import JobKind
 from mirelay.protocol.subjects import compute_subject_hash
@@ -9,17 +7,14 @@ from mirelay.scheduling.jobs import JobTable
 from tests.ledger.driver import OPERATOR, LedgerDriver
 
 
-@pytest.mark.parametrize(
-    ("rules_version", "change"), [(5, commands.UndoVersion(1, "")), (4, commands.ActivateRules(5))]
-)
-def test_repeated_job_gets_the_changed_terms(rules_version, change):
-    driver = LedgerDriver.create_funded(rules_version=rules_version)
+def test_repeated_job_gets_the_changed_terms():
+    driver = LedgerDriver.create_funded()
     for _ in range(3):
         driver.complete_turn(driver.add_account())
     driver.undo_version(2)
     table = JobTable(driver.state)
     assert table.take_job(0, 0, [JobKind.UNDO])
-    driver.send(OPERATOR, change)
+    driver.send(OPERATOR, commands.UndoVersion(1, ""))
     table.record_poll(0, None, 1)
     job = table.take_job(0, 1, [JobKind.UNDO])
     driver.report_undo(subject_hash=compute_subject_hash(job.turn, job.undo))

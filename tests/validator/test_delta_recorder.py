@@ -9,13 +9,9 @@ import torch
 
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.ledger import lineage
-from mirelay.protocol.commands import ReportAudit
-from mirelay.protocol.errors import ErrorCode
-from mirelay.protocol.types import encode_canonical_json
 from mirelay.tasks.metric.factor import create_diagonal_factor
 from mirelay.tasks.metric.metric import Metric, TensorMetric
 from mirelay.validation.delta_history import WHITENED_POWER, DeltaHistory
-from tests.ledger.driver import VALIDATORS, LedgerDriver, get_refusal_code
 from tests.support.validator import audits as shared_audits
 from tests.validator.random_chain import RandomChain
 
@@ -104,15 +100,6 @@ async def test_signatures_of_another_secret_dataset_do_not_affect_an_honest_scor
     await audit_versions_and_lose_disk(chain)
     chain.secret_seed += 1
     assert await chain.score_delta(await chain.start_auditor(), chain.draw_delta()) > 0
-
-
-def test_rules_4_store_no_signature():
-    driver = LedgerDriver.create_funded(rules_version=4)
-    turn_id = driver.complete_turn()
-    report = ReportAudit(turn_id, driver.hash_turn(turn_id), 0, 1024, "AAAA")
-    assert get_refusal_code(driver.send(VALIDATORS[1], report)) is ErrorCode.MALFORMED_REQUEST
-    driver.report_audit(turn_id)
-    assert b"delta_signature" not in encode_canonical_json(driver.entries[-1])
 
 
 @pytest.mark.xfail(

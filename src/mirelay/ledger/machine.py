@@ -6,7 +6,6 @@ from typing import Self
 from mirelay.ledger.books import LedgerInvariantError
 from mirelay.ledger.decisions import decide_command
 from mirelay.ledger.rules.abandonment import abandon_refused_turns
-from mirelay.ledger.rules.administration import void_overdue_turns
 from mirelay.ledger.rules.settlement import close_due_turns
 from mirelay.ledger.state import LedgerState
 from mirelay.ledger.tables import fork_value
@@ -25,7 +24,6 @@ from mirelay.protocol.entries import (
 )
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.events import (
-    ChallengeClosed,
     CommandRefused,
     Event,
     NetworkCreated,
@@ -169,10 +167,9 @@ class Ledger:
         for decide_events in (
             partial(abandon_refused_turns, state),
             partial(close_due_turns, state, state.time_ms),
-            partial(void_overdue_turns, state, state.time_ms),
         ):
             for event in decide_events():
-                if isinstance(event, TurnClosed | TurnDeferred | ChallengeClosed):
+                if isinstance(event, TurnClosed | TurnDeferred):
                     turn_ids.add(event.turn_id)
                     if len(turn_ids) > MAX_SETTLED_TURN_COUNT:
                         return events

@@ -36,7 +36,7 @@ def create_network_page(state: LedgerState, ca_pem: str) -> pages.NetworkPage:
         invite=encode_invite(invite),
         link=encode_link(invite),
         enrollment=state.enrollment,
-        enrollment_revision=state.enrollment_revision if state.rules_version >= 5 else None,
+        enrollment_revision=state.enrollment_revision,
         sponsored_deposit_count=count_remaining_deposits(state),
         next_sponsorship_ms=compute_next_redemption_ms(state),
         is_private=state.recipe_history[-1].epsilon is not None,

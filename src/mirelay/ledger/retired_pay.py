@@ -1,4 +1,4 @@
-"""The rewards and the fee limits of rules 2 and 3, which only `ledger verify` recomputes.
+"""The rewards and the fee limits of retired rules, which only `ledger verify` recomputes.
 
 The constants belong to those rules, and must not follow the current ones.
 """
@@ -9,10 +9,12 @@ from typing import Any
 
 import msgspec
 
+from mirelay.ledger.retired_scale import compute_scaled_reward
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol import events
 from mirelay.protocol.entries import LedgerEntry
-from mirelay.protocol.records import Outcome, Turn
+from mirelay.protocol.reasons import Reason
+from mirelay.protocol.records import Audit, Challenge, Outcome, Turn
 from mirelay.protocol.types import MICROS_PER_UNIT
 
 _HISTORY_LENGTH = 32
@@ -29,6 +31,7 @@ class RetiredPay:
 
     def __init__(self) -> None:
         self.stored_parameters: list[dict[str, Any]] = []  # By revision, with the retired fields.
+        self._waived_turn_ids: set[int] = set()
         self._paid_scores: dict[int, deque[int]] = defaultdict(
             lambda: deque(maxlen=_HISTORY_LENGTH)
         )  # By the recipe revision that introduced their calibration.
@@ -44,12 +47,32 @@ class RetiredPay:
         if (score_micros := _get_score(turn)) is not None:
             self._paid_scores[_find_calibration_revision(state, turn)].append(score_micros)
 
-    def get_max_fee(self, turn: Turn) -> int:
+    def claim_bond_waiver(self, state: LedgerState, challenge: Challenge, finding: Reason) -> bool:
+        """Return whether the bond survives a supporting `finding`.
+
+        Under rules 5, each turn had one free challenge that a dormant attack explained, and that
+        had caused reference turns or had a doubled bond.
+        """
+        is_doubled = challenge.bond > state.get_terms(state.turns[challenge.turn_id]).challenge_bond
+        if state.rules_version < 5 or not (
+            "has_reference_turns" in finding.values
+            or (finding.code == "dormant_attack" and is_doubled)
+        ):
+            return True
+        is_first = challenge.turn_id not in self._waived_turn_ids
+        self._waived_turn_ids.add(challenge.turn_id)
+        return is_first
+
+    def get_max_fee(self, state: LedgerState, turn: Turn) -> int:
+        if state.rules_version >= 4:
+            return 0
         terms = self.stored_parameters[turn.parameters_revision]
         return max(int(terms.get(name, default)) for name, default in _DEFAULT_FEES.items())
 
-    def compute_reward(self, state: LedgerState, turn: Turn, score_micros: int) -> int:
-        max_reward = state.get_terms(turn).max_reward
+    def compute_reward(self, state: LedgerState, turn: Turn, audit: Audit) -> int:
+        if state.rules_version >= 4:
+            return compute_scaled_reward(state, turn, audit)
+        max_reward, score_micros = state.get_terms(turn).max_reward, audit.score_micros or 0
         if turn.rules_version < 3:
             return _scale_reward(max_reward, self._list_recent_scores(state, turn), score_micros)
         counts, ranked_scores = Counter[str](), []

@@ -13,14 +13,18 @@ from mirelay.ledger import books
 from mirelay.ledger.decisions import decide_command
 from mirelay.ledger.machine import Ledger
 from mirelay.ledger.retired_pay import RetiredPay
+from mirelay.ledger.rules.abandonment import defer_turn
+from mirelay.ledger.rules.administration import derive_upgraded_parameters
 from mirelay.ledger.rules.assignment import create_assignment
 from mirelay.ledger.rules.review import close_challenge, create_award
 from mirelay.ledger.rules.settlement import close_turn
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol import events
+from mirelay.protocol.commands import UpgradeRules
 from mirelay.protocol.entries import LedgerEntry
 from mirelay.protocol.events import Event
 from mirelay.protocol.network import Role
+from mirelay.protocol.reasons import Reason
 from mirelay.protocol.records import Outcome
 from mirelay.protocol.signing import SignedMessage
 
@@ -64,6 +68,18 @@ class _EventChecker:
         self._messages = {
             item.compute_id(): item for item in entry.commands if isinstance(item, SignedMessage)
         }
+        # An earlier release decided this upgrade, from rules 2 or 3 to rules 4.
+        is_upgrade = entry.commands and isinstance(entry.commands[0], UpgradeRules)
+        self._upgrade = (
+            [
+                events.RulesActivated(4),
+                events.ParametersChanged(
+                    state.parameters_revision + 1, derive_upgraded_parameters(state, 3), ""
+                ),
+            ]
+            if is_upgrade and state.rules_version < 4
+            else []
+        )
         # Of the last applied request. The current decoder refuses some retired payloads.
         self._signer = ""
         self._fields: dict[str, Any] = {}
@@ -79,6 +95,29 @@ class _EventChecker:
                 self._signer, self._fields = message.signer, msgspec.json.decode(message.payload)
                 if self._fields.get("type") in _UNCHANGED_REQUEST_TYPES:
                     return decide_command(state, message)
+            case events.RulesActivated() | events.ParametersChanged() if event in self._upgrade:
+                self._upgrade.remove(event)
+            case events.RulesActivated(version):  # Other rules have other rewards and fees.
+                self._require_request(event, state.genesis.operator_key, rules_version=version)
+            case events.EnrollmentChanged(enrollment):  # It limits a public voucher.
+                self._require_request(event, state.genesis.operator_key, type="set_enrollment")
+                if msgspec.convert(self._fields["enrollment"], type(enrollment)) != enrollment:
+                    raise self._create_error(event)
+            case events.VersionAccepted(turn_id=int(turn_id)) if state.rules_version >= 4:
+                report = {"type": "report_gate", "turn_id": turn_id, "finding": None}
+                self._require_request(event, Role.VALIDATOR, **report)
+                turn = state.get_turn(turn_id)
+                if (event.weights_hash, event.window_end_ms, event.scale_percent) != (
+                    turn.submission and turn.submission.weights_hash,
+                    state.time_ms + state.get_terms(turn).window_ms,
+                    msgspec.UNSET,
+                ):
+                    raise self._create_error(event)
+            case events.TurnDeferred(turn_id, deferral):
+                return defer_turn(state, state.get_turn(turn_id), deferral)
+            case events.ChallengeSupported(challenge_id, _, suspicion):
+                challenge = state.get_open_challenge(challenge_id)
+                self._pay.claim_bond_waiver(state, challenge, suspicion.finding)
             case events.ParametersChanged(revision):
                 self._require_request(event, state.genesis.operator_key, revision=revision)
                 stored = self._pay.stored_parameters[len(state.parameter_history)]
@@ -93,11 +132,12 @@ class _EventChecker:
             case events.TurnAssigned():
                 return create_assignment(state, event.account_id)
             case events.TurnAudited(turn_id, audit):
-                fields = {"turn_id": turn_id, "score_micros": audit.score_micros}
+                stored = msgspec.to_builtins(audit) | {"turn_id": turn_id}
+                names = "turn_id", "score_micros", "example_count", "size_percent"
+                fields = {name: stored.get(name) for name in names}
+                self._fields.setdefault("example_count", 0 if state.rules_version >= 4 else None)
                 self._require_request(event, Role.VALIDATOR, type="report_audit", **fields)
-                reward = self._pay.compute_reward(
-                    state, state.get_turn(turn_id), audit.score_micros or 0
-                )
+                reward = self._pay.compute_reward(state, state.get_turn(turn_id), audit)
                 if audit.reward != reward:
                     raise books.LedgerInvariantError(
                         f"Entry {state.index} has {event}, expected reward={reward}."
@@ -130,7 +170,9 @@ class _EventChecker:
             self._require_finding(event, turn_id=turn.turn_id)
             forfeited = turn.deposit
         elif event.outcome is Outcome.ABANDONED:
-            forfeited = min(event.forfeited, self._pay.get_max_fee(turn))
+            forfeited = min(event.forfeited, self._pay.get_max_fee(self._state, turn))
+        elif event.outcome is Outcome.VOIDED and turn.audit and self._state.rules_version >= 4:
+            raise self._create_error(event)
         elif event.outcome is Outcome.PAID:
             self._pay.record_payment(self._state, turn)
         reward = turn.reward or 0 if event.outcome is Outcome.PAID else 0
@@ -146,7 +188,12 @@ class _EventChecker:
             )
             return result + create_award(self._state, challenge)
         if event.is_upheld is False:
-            self._require_finding(event, challenge_id=event.challenge_id, is_supported=False)
+            self._require_finding(event, type="report_challenge", challenge_id=event.challenge_id)
+            finding = msgspec.convert(self._fields["finding"], Reason)
+            if self._fields.get("is_supported") and self._pay.claim_bond_waiver(
+                self._state, challenge, finding
+            ):
+                raise self._create_error(event)
         return result
 
     def _require_finding(self, event: Event, **fields: object) -> None:

@@ -39,8 +39,6 @@ from mirelay.protocol.records import (
 )
 from mirelay.protocol.steering import Steering
 
-STEERING_BLOCK_SIZE = 256
-
 
 class LedgerState(Struct, kw_only=True):
     """State snapshots follow these fields. A field that grows without bound must be a table."""
@@ -52,8 +50,6 @@ class LedgerState(Struct, kw_only=True):
     parameter_history: list[Parameters]  # This and the next two are indexed by revision.
     recipe_history: AppendOnlyList[RecipeRecord] = field(default_factory=AppendOnlyList)
     steering_history: AppendOnlyList[Steering] = field(default_factory=AppendOnlyList)
-    # For each full block of steering revisions, the lowest `get_restorable_version` of its records.
-    steering_block_versions: AppendOnlyList[int] = field(default_factory=AppendOnlyList)
     metric_revision: int = 0  # Counts the steering revisions that changed the metric.
     members: dict[tuple[Role, int], Member]
     secret_data_hashes: list[str]  # The last one is in use.
@@ -298,22 +294,13 @@ class LedgerState(Struct, kw_only=True):
         It has caused reference turns, or has doubled a bond that was already doubled.
         """
         is_doubled = challenge.bond > self.get_terms(self.turns[challenge.turn_id]).challenge_bond
-        return self.rules_version >= 5 and (
-            "has_reference_turns" in finding.values
-            or (finding.code == "dormant_attack" and is_doubled)
+        return "has_reference_turns" in finding.values or (
+            finding.code == "dormant_attack" and is_doubled
         )
 
     def is_head_or_parent(self, weights_hash: str | None) -> bool:
         """If only the head made a device ready, the fastest downlink would always be first."""
         return any(weights_hash == item.weights_hash for item in self.versions[-2:])
-
-    def get_restorable_version(self, steering: Steering) -> int:
-        """Return the version that the lineage must contain for a restore to keep `steering`.
-
-        A record without limits comes from the genesis or from a recipe change. Earlier ones may
-        belong to another optimizer, so it is always kept.
-        """
-        return 0 if steering.limits_json is None else self.versions[steering.version].source_version
 
     def is_in_lineage(self, version: int) -> bool:
         """Return whether the head's weights still contain `version`."""
@@ -387,10 +374,6 @@ class LedgerState(Struct, kw_only=True):
             case events.SteeringChanged(steering=steering):
                 self.metric_revision += steering.metric != self.steering.metric
                 self.steering_history.append(steering)
-                if len(self.steering_history) % STEERING_BLOCK_SIZE == 0:
-                    block = self.steering_history[-STEERING_BLOCK_SIZE:]
-                    lowest_version = min(map(self.get_restorable_version, block))
-                    self.steering_block_versions.append(lowest_version)
                 if steering.metric is not None:
                     self.public_blob_hashes[steering.metric.hash] = None
             case events.ExclusionChanged():

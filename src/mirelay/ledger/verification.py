@@ -53,7 +53,7 @@ class VerificationSummary(Message, frozen=True):
     open_turn_count: int
     books: Books
     rules_version: int
-    # Entries of rules that this release has retired. Their fees and rewards are not recomputed.
+    # Entries of rules that this release has retired. They are not decided again.
     retired_entry_count: int
 
 

@@ -270,7 +270,6 @@ class UndoTerms(Message, frozen=True):
     min_percent: int
     max_percent: int  # The share of the delta that the head still contains.
     can_restore: bool = True  # Whether a restore would end at the weights of the turn's parent.
-    rules_version: int = 4  # From 5 on, the verdict's `subject_hash` covers these terms.
 
 
 class Job(Message, frozen=True):

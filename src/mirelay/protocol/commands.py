@@ -287,7 +287,7 @@ class SetEnrollment(_Request, frozen=True, tag="set_enrollment"):
     """Another voucher revokes the previous one, and starts a new count."""
 
     enrollment: Enrollment
-    # From rules 5 on: the current one plus 1, so that concurrent changes cannot undo each other.
+    # The current one plus 1, so that concurrent changes cannot undo each other.
     revision: Positive | msgspec.UnsetType = msgspec.UNSET
 
 

@@ -11,8 +11,8 @@ from mirelay.protocol.types import BlobReference, Hash, Message, Natural, Positi
 
 REPLICA_COUNTS = (1, 3, 5)
 # Increment it with each change to the contributor that an operator may need to require.
-CLIENT_VERSION = 4
-MIN_CLIENT_VERSION = 3  # The first that signs a submission's parent. Part of the rules.
+CLIENT_VERSION = 5
+MIN_CLIENT_VERSION = 5  # The first that can replay a scaled version. Part of the rules.
 MAX_PIPELINE_DEPTH = 16
 DEFAULT_PIPELINE_DEPTH = 4
 MIN_DEFAULT_SLOT_MS = 1000  # Part of the rules.

@@ -45,7 +45,7 @@ class NetworkPage(Message, frozen=True):
     enrollment: Enrollment = Enrollment()
     sponsored_deposit_count: int = 0  # That remain.
     next_sponsorship_ms: int = 0  # The ledger time before which the hourly limit refuses one.
-    enrollment_revision: int | None = None  # None before rules 5.
+    enrollment_revision: int | None = None
     is_private: bool = False  # Whether the recipe has `epsilon`.
 
 

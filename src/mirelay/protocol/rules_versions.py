@@ -1,9 +1,9 @@
 """Which versions of the ledger's rules this release implements (docs/formats.md)."""
 
 # The newest. A new network starts with it, and an existing one when its operator activates it.
-MAX_RULES_VERSION = 5
+MAX_RULES_VERSION = 6
 # The oldest under which this release decides entries. It applies the stored events of older ones.
-MIN_RULES_VERSION = 4
+MIN_RULES_VERSION = 6
 
 
 class UpgradeRequiredError(Exception):

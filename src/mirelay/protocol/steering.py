@@ -1,4 +1,4 @@
-"""The part of a turn's terms that validators adjust (journal/steering-protocol.md)."""
+"""The part of a turn's terms that validators refresh (journal/steering-protocol.md)."""
 
 from typing import Annotated
 
@@ -6,10 +6,9 @@ from msgspec import Meta
 
 from mirelay.protocol.types import MICROS_PER_UNIT, BlobReference, Message, Natural
 
-STEERING_INTERVAL = 8  # In versions.
-MAX_RATE_STEP = 2  # The ratio of the rates of two consecutive revisions.
+STEERING_INTERVAL = 8  # The minimum, in versions.
 MIN_RATE_FACTOR_MICROS = MICROS_PER_UNIT // 32
-MAX_RATE_FACTOR_MICROS = 8 * MICROS_PER_UNIT
+MAX_RATE_FACTOR_MICROS = 8 * MICROS_PER_UNIT  # Only retired rules could raise the factor.
 MAX_METRIC_BYTES = 256 * 1024 * 1024
 
 _FIRST_STEERED_VERSION = 4
@@ -31,13 +30,13 @@ class Steering(Message, frozen=True, kw_only=True):
 
     @property
     def next_version(self) -> int:
-        """The first version at which the next report is due."""
+        """The first version at which the next report is due. The interval grows with the chain."""
         if self.version < _FIRST_STEERED_VERSION:
             return _FIRST_STEERED_VERSION
-        return (self.version // STEERING_INTERVAL + 1) * STEERING_INTERVAL
+        version = self.version + max(STEERING_INTERVAL, self.version // 8)
+        return version - version % STEERING_INTERVAL
 
-    def clip_rate_factor(self, rate_factor_micros: int) -> int:
-        """Return the nearest value that the ledger accepts in the next report."""
-        minimum = max(-(-self.rate_factor_micros // MAX_RATE_STEP), MIN_RATE_FACTOR_MICROS)
-        maximum = min(self.rate_factor_micros * MAX_RATE_STEP, MAX_RATE_FACTOR_MICROS)
-        return min(max(rate_factor_micros, minimum), maximum)
+    @property
+    def halved_rate_factor_micros(self) -> int:
+        """The next report has either this factor or the current one."""
+        return max(-(-self.rate_factor_micros // 2), MIN_RATE_FACTOR_MICROS)

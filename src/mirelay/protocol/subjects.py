@@ -15,7 +15,7 @@ def compute_subject_hash(turn: Turn, job_terms: Challenge | UndoTerms | None = N
         lines += [turn.submission.weights_hash, segment_hashes]
     if isinstance(job_terms, Challenge):
         lines += [job_terms.account_id, job_terms.evidence]
-    elif job_terms is not None and job_terms.rules_version >= 5:
+    elif job_terms is not None:
         lines.append(f"{job_terms.min_percent},{job_terms.max_percent},{job_terms.can_restore:d}")
     return blake3("\n".join(lines).encode()).hexdigest()
 

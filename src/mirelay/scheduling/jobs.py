@@ -77,7 +77,7 @@ class JobTable:
         """Return the overdue turns of a closed network, once all validators have stopped."""
         state = self._state
         timeout_ms = max(state.parameters.gate_timeout_ms, _VALIDATOR_TIMEOUT_MS)
-        if state.rules_version < 5 or time_ms - self._last_contact_ms < timeout_ms:
+        if time_ms - self._last_contact_ms < timeout_ms:
             return []
         return find_overdue_turns(state, time_ms)[:_MAX_VOIDED_TURN_COUNT]
 

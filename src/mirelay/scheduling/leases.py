@@ -113,7 +113,7 @@ class LeaseTable:
             return None
         reason = Reason("no_heartbeat", {"timeout_ms": lease_ms})
         # The member may have been cut off with the earlier leader, and cannot cause an election.
-        if lease.is_inherited and self._state.rules_version >= 5:
+        if lease.is_inherited:
             return VoidTurn(turn.turn_id, (reason, Reason("outage")))
         return ExpireTurn(turn.turn_id, (reason,))
 

@@ -29,7 +29,7 @@ class OutageDetector:
     ) -> ExpireTurn | VoidTurn:
         """Return a void instead of `command` if the turn expires during an outage."""
         state, turn = self._state, self._state.turns[command.turn_id]
-        if state.rules_version < 5 or not isinstance(command, ExpireTurn):
+        if not isinstance(command, ExpireTurn):
             return command
         silence_ms = state.get_terms(turn).lease_ms // 2  # At least two heartbeat intervals.
         is_outage = time_ms - self.last_poll_ms >= silence_ms and any(

@@ -55,7 +55,7 @@ def measure_steering(
             # Cheaters can fail on purpose, so a moderate rate falls only if the trial fails too.
             is_high = previous.rate_factor > 1 and previous.version == version
             if is_high or is_rate_unstable(*arguments, limits.max_step_count, on_step):
-                steering = replace(steering, rate_factor_micros=previous.clip_rate_factor(0))
+                steering = replace(steering, rate_factor_micros=previous.halved_rate_factor_micros)
         if not has_metric or any(previous.version < item <= version for item in _METRIC_VERSIONS):
             indices = generator.permutation(len(secret_data))[:METRIC_EXAMPLE_COUNT]
             new_metric = measure_metric(runner, head, secret_data, indices, recipe.metric)

@@ -10,6 +10,7 @@ from tests.support.releases.stored_data import (
 from tests.support.waiting import wait_until
 
 ARCHIVE_PATH = Path(__file__).parents[2] / "releases/archives/open-turns/2.tar.xz"
+RULES_5_ARCHIVE_PATH = ARCHIVE_PATH.with_name("3.tar.xz")
 # A restart of all replicas changes these fields of the head and the status.
 RESTART_FIELDS = {"signed_head", "cold_start_index"}
 REMOVED_FIELDS = {
@@ -20,7 +21,7 @@ RECEIPT_TEXT_FIELDS = {"summary", "advice", "reason", "evidence"}  # No ledger s
 
 
 async def wait_for_upgrade(client):
-    return await wait_until(client.get_status, lambda item: item.rules_version >= MIN_RULES_VERSION)
+    return await wait_until(client.get_status, lambda item: item.rules_version == MIN_RULES_VERSION)
 
 
 def assert_preserved(stored, actual, path=""):
@@ -41,4 +42,4 @@ async def check_continuation(client, directory):
     await export_ledger(client, export_path := directory / "continued.jsonl")
     stored_hashes = list_entry_hashes(directory / "ledger.jsonl")
     assert list_entry_hashes(export_path)[: len(stored_hashes)] == stored_hashes
-    assert verify_ledger(load_lines(export_path)).rules_version >= MIN_RULES_VERSION
+    assert verify_ledger(load_lines(export_path)).rules_version == MIN_RULES_VERSION

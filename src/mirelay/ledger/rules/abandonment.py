@@ -29,6 +29,10 @@ def abandon_turn(state: LedgerState, turn: Turn, reason_code: str, reasons: Reas
         release_ms=state.time_ms + delay_ms,
         end_ms=state.time_ms + 4 ** (exponent + 1) * duration_ms,
     )
+    return defer_turn(state, turn, deferral)
+
+
+def defer_turn(state: LedgerState, turn: Turn, deferral: Deferral) -> list[Event]:
     reserve = books.get_reserve_account(turn.turn_id)
     return [
         events.TurnDeferred(turn.turn_id, deferral),

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from mirelay.ledger.rules.eligibility import require_open_network
 from mirelay.ledger.rules.review import close_challenge
 from mirelay.ledger.rules.settlement import close_turn
+from mirelay.ledger.rules.steering import expire_steering
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol import commands, events, rules_versions
 from mirelay.protocol.errors import ErrorCode, RequestError
@@ -15,6 +16,7 @@ from mirelay.protocol.network import (
     MIN_CLIENT_VERSION,
     MIN_DEFAULT_SLOT_MS,
     Member,
+    Parameters,
     Role,
 )
 from mirelay.protocol.reasons import Reason, quote_text
@@ -41,25 +43,31 @@ def activate_rules(state: LedgerState, rules_version: int) -> list[Event]:
 
 
 def upgrade_rules(state: LedgerState, command: commands.UpgradeRules) -> list[Event]:
-    """Leave retired rules. Their clients cannot submit, so the turns in training are voided."""
+    """Leave retired rules. Pending turns have terms that no gate implements, and are voided."""
     if not state.rules_version < command.rules_version == rules_versions.MIN_RULES_VERSION:
         raise RequestError(
             ErrorCode.STATE_CONFLICT,
             f"There is no upgrade from rules_version={state.rules_version} to "
             f"{command.rules_version}.",
         )
-    slot_ms = max(state.parameters.interval_ms, MIN_DEFAULT_SLOT_MS)
-    # Old clients read `min_client_version` before any response that they can no longer decode.
-    parameters = replace(state.parameters, slot_ms=slot_ms, min_client_version=MIN_CLIENT_VERSION)
+    parameters = derive_upgraded_parameters(state, MIN_CLIENT_VERSION)
     result: list[Event] = [
         events.RulesActivated(command.rules_version),
         events.ParametersChanged(state.parameters_revision + 1, parameters, ""),
+        *expire_steering(state),
     ]
     for turn in state.pending_turns:
-        if turn.state is TurnState.TRAINING:
-            reasons = (Reason("rules_upgraded"),)
-            result += close_turn(state, turn, Outcome.VOIDED, "rules_upgraded", reasons)
+        reasons = (Reason("rules_upgraded"),)
+        result += close_turn(state, turn, Outcome.VOIDED, "rules_upgraded", reasons)
     return result
+
+
+def derive_upgraded_parameters(state: LedgerState, min_client_version: int) -> Parameters:
+    """Old clients read `min_client_version` before any response that they cannot decode."""
+    parameters = replace(state.parameters, min_client_version=min_client_version)
+    if state.rules_version < 4:  # These had no slots.
+        return replace(parameters, slot_ms=max(parameters.interval_ms, MIN_DEFAULT_SLOT_MS))
+    return parameters
 
 
 def change_parameters(state: LedgerState, request: commands.ChangeParameters) -> list[Event]:
@@ -140,8 +148,6 @@ def find_overdue_turns(state: LedgerState, time_ms: int) -> list[commands.VoidTu
 
 def find_reverted_unaudited_turns(state: LedgerState, time_ms: int) -> list[commands.VoidTurn]:
     """Return the commands that the leader may propose for turns whose audits keep failing."""
-    if state.rules_version < 5:
-        return []
     reason = Reason("audit_failing", {"timeout_ms": FAILING_AUDIT_TIMEOUT_MS})
     return [
         commands.VoidTurn(turn.turn_id, (reason,))
@@ -151,19 +157,13 @@ def find_reverted_unaudited_turns(state: LedgerState, time_ms: int) -> list[comm
     ]
 
 
-def void_overdue_turns(state: LedgerState, time_ms: int) -> list[Event]:
-    """From rules 5 on, the leader decides, because only it knows whether a validator runs."""
-    overdue = find_overdue_turns(state, time_ms) if state.rules_version < 5 else []
-    return [event for command in overdue for event in _void_overdue_turn(state, command)]
-
-
 def void_turn(state: LedgerState, command: commands.VoidTurn) -> list[Event]:
-    if state.rules_version >= 5 and command in find_overdue_turns(state, state.time_ms):
+    if command in find_overdue_turns(state, state.time_ms):
         return _void_overdue_turn(state, command)
     if command in find_reverted_unaudited_turns(state, state.time_ms):
         return _void_overdue_turn(state, command, "network_fault")
     turn = state.get_turn(command.turn_id)
-    if state.rules_version < 5 or turn.state is not TurnState.TRAINING:
+    if turn.state is not TurnState.TRAINING:
         turn = state.get_open_turn(command.turn_id, TurnState.SUBMITTED)
     return close_turn(state, turn, Outcome.VOIDED, "network_fault", command.reasons)
 
@@ -184,8 +184,6 @@ def _void_turn(state: LedgerState, turn: Turn, reason: Reason) -> list[Event]:
 
 def set_enrollment(state: LedgerState, request: commands.SetEnrollment) -> list[Event]:
     if request.revision is not UNSET:
-        if state.rules_version < 5:
-            raise RequestError(ErrorCode.MALFORMED_REQUEST, "revision requires rules_version=5.")
         _require_next_revision("enrollment", state.enrollment_revision, request.revision)
     return [events.EnrollmentChanged(request.enrollment)]
 
@@ -204,8 +202,7 @@ def replace_member(state: LedgerState, member: Member) -> list[Event]:
     if current is None:
         raise RequestError(ErrorCode.NOT_FOUND, f"There is no {member.role} {member.index}.")
     # After a restore, the operator skips the generations that lost entries may have issued.
-    is_valid_skip = state.rules_version >= 3 and member.generation > current.generation
-    if member.generation != current.generation + 1 and not is_valid_skip:
+    if member.generation <= current.generation:
         raise RequestError(
             ErrorCode.STATE_CONFLICT,
             f"The next generation of {member.role} {member.index} is {current.generation + 1}, "

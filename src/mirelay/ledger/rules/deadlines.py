@@ -1,6 +1,5 @@
 """When the passing of time needs an entry. The rules read only the time of the last one."""
 
-from mirelay.ledger.rules.administration import void_overdue_turns
 from mirelay.ledger.rules.settlement import close_due_turns
 from mirelay.ledger.state import LedgerState
 
@@ -12,6 +11,4 @@ def has_expired_deadline(state: LedgerState, time_ms: int) -> bool:
     return any(
         state.time_ms < suspicion.time_ms + state.get_terms(turn).gate_timeout_ms <= time_ms
         for suspicion, turn in supports
-    ) or bool(
-        state.refused_turns or close_due_turns(state, time_ms) or void_overdue_turns(state, time_ms)
-    )
+    ) or bool(state.refused_turns or close_due_turns(state, time_ms))

@@ -22,12 +22,9 @@ def compute_bond(state: LedgerState, turn: Turn | None = None) -> int:
     """
     terms = state.get_terms(turn) if turn else state.parameters
     turn_ids = [item.turn_id for item in state.open_challenges.values()]
-    count = len(turn_ids)
-    if state.rules_version >= 5:
-        # An overturn returns a turn's untested bonds, so they must not raise that of another turn.
-        own_id = turn.turn_id if turn else 0
-        count = turn_ids.count(own_id) + len(set(turn_ids) - {own_id})
-    return terms.challenge_bond << count
+    # An overturn returns a turn's untested bonds, so they must not raise that of another turn.
+    own_id = turn.turn_id if turn else 0
+    return terms.challenge_bond << (turn_ids.count(own_id) + len(set(turn_ids) - {own_id}))
 
 
 def open_challenge(

@@ -1,10 +1,10 @@
-"""The validators' reports of the rate, the metric and the public limits."""
+"""The validators' reports, which refresh the metric and the public limits, or halve the rate."""
 
 from itertools import takewhile
 
 from msgspec.structs import replace
 
-from mirelay.ledger.state import STEERING_BLOCK_SIZE, LedgerState
+from mirelay.ledger.state import LedgerState
 from mirelay.protocol import commands, events
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.events import Event
@@ -63,20 +63,17 @@ def report_steering(state: LedgerState, report: commands.ReportSteering) -> list
             f"Version {version} of turn {turn.turn_id} does not await a steering report.",
         )
     require_subject(report.subject_hash, turn)
-    factor = steering.rate_factor_micros
-    if factor != (limit := previous.clip_rate_factor(factor)):
+    factors = previous.rate_factor_micros, previous.halved_rate_factor_micros
+    if steering.rate_factor_micros not in factors:
         raise RequestError(
             ErrorCode.STATE_CONFLICT,
-            f"rate_factor_micros={factor} is beyond {limit}, the limit after "
-            f"{previous.rate_factor_micros}.",
+            f"rate_factor_micros={steering.rate_factor_micros} must be one of {factors}.",
         )
     return [events.SteeringChanged(report.revision, steering)]
 
 
 def restore_steering(state: LedgerState, version: int) -> list[Event]:
     """Return to the newest record that was measured on `version` or on an ancestor."""
-    if state.rules_version < 5:
-        return []
     steering = _find_surviving_steering(state, version)
     if state.versions[steering.version].source_version > version:
         steering = replace(steering, version=0)  # The next version makes a report due.
@@ -85,24 +82,25 @@ def restore_steering(state: LedgerState, version: int) -> list[Event]:
     return [events.SteeringChanged(state.steering_revision + 1, steering)]
 
 
+def expire_steering(state: LedgerState) -> list[Event]:
+    """Make a report due. No restore goes back beyond a record of version 0."""
+    if state.steering.version == 0:
+        return []
+    return [events.SteeringChanged(state.steering_revision + 1, replace(state.steering, version=0))]
+
+
 def _find_surviving_steering(state: LedgerState, version: int) -> Steering:
-    """It skips whole blocks, because reading every later record would depose the leader."""
-    block_versions = state.steering_block_versions
-    for index in range(len(block_versions), -1, -1):
-        if index < len(block_versions) and block_versions[index] > version:
-            continue
-        start = index * STEERING_BLOCK_SIZE
-        for steering in reversed(state.steering_history[start : start + STEERING_BLOCK_SIZE]):
-            source = state.get_restorable_version(steering)
-            if source <= version and state.is_in_lineage(source):
-                return steering
+    for revision in range(state.steering_revision, 0, -1):
+        steering = state.steering_history[revision]
+        source = state.versions[steering.version].source_version
+        # Without limits, it comes from a recipe change. Earlier ones may need another optimizer.
+        if steering.limits_json is None or (source <= version and state.is_in_lineage(source)):
+            return steering
     return state.steering_history[0]
 
 
 def _list_unsteered_failures(state: LedgerState) -> list[Turn]:
     """Return the failed turns under the current record, if they are enough for a report."""
-    if state.rules_version < 5:
-        return []
     revision = state.steering_revision
     turns = [turn for turn in list_failed_turns(state) if turn.steering_revision == revision]
     return turns if len(turns) >= _MIN_FAILED_TURN_COUNT else []

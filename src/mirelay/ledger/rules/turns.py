@@ -14,7 +14,7 @@ def get_own_training_turn(state: LedgerState, account_id: str, turn_id: int) -> 
         raise RequestError(
             ErrorCode.UNAUTHORIZED, f"Turn {turn_id} does not belong to account {account_id}."
         )
-    if state.rules_version >= 5 and turn.state in (TurnState.REFUSED, TurnState.DEFERRED):
+    if turn.state in (TurnState.REFUSED, TurnState.DEFERRED):
         raise RequestError(
             ErrorCode.TURN_CLOSED, f"Turn {turn_id} is {turn.state}, and awaits its settlement."
         )

@@ -40,7 +40,7 @@ def undo_version(state: LedgerState, request: commands.UndoVersion) -> list[Even
             f"Version {request.version} is not a turn that head {state.head.version} contains.",
         )
     undo = Undo(request.version, request.is_whole, quote_text(request.explanation))
-    if state.rules_version >= 5 and not undo.is_whole:  # Only a validator can select the share.
+    if not undo.is_whole:  # Only a validator can select the share.
         return [_queue_undo(state, undo)]
     return request_undo(state, undo)
 
@@ -49,7 +49,7 @@ def cancel_undo(state: LedgerState, request: commands.CancelUndo) -> list[Event]
     if (version := request.version) not in state.pending_undos:
         raise RequestError(ErrorCode.STATE_CONFLICT, f"Version {version} awaits no undo.")
     # In an open network, the undo blocks all submissions, and `undo_version` can request it again.
-    if _is_overturned(state, version) and (state.rules_version < 5 or state.closure is not None):
+    if _is_overturned(state, version) and state.closure is not None:
         raise RequestError(
             ErrorCode.STATE_CONFLICT,
             f"Version {version} was overturned, so only `mirelay network revert` ends its undo.",
@@ -77,7 +77,7 @@ def find_due_undo(state: LedgerState) -> tuple[Turn, UndoTerms] | None:
     later_undos = [*state.pending_undos.values(), *_list_lost_undos(state, undo.version - 1)]
     can_restore = not any(item.is_whole and item.version < undo.version for item in later_undos)
     return _get_version_turn(state, undo.version), UndoTerms(
-        state.head, undo.is_whole * percent, percent, can_restore, state.rules_version
+        state.head, undo.is_whole * percent, percent, can_restore
     )
 
 
@@ -120,7 +120,7 @@ def report_undo(
 
 def _void_excess_turns(state: LedgerState) -> list[Event]:
     """The inverse takes a version, so the most junior members may exceed `max_version`."""
-    if state.rules_version < 5 or (max_version := state.parameters.max_version) is None:
+    if (max_version := state.parameters.max_version) is None:
         return []
     reasons = (Reason("max_version", {"version": max_version}),)
     return [
@@ -166,8 +166,7 @@ def _list_lost_undos(state: LedgerState, version: int) -> list[Undo]:
     # An overturn requests no undo if inverses have already subtracted all of the turn.
     return [
         replace(undo, is_whole=True)
-        if state.rules_version >= 5
-        and _is_overturned(state, undo.version)
+        if _is_overturned(state, undo.version)
         and not compute_remaining_percent(state, undo.version)
         else undo
         for undo in undos.values()

@@ -7,7 +7,6 @@ from pathlib import Path
 
 from blake3 import blake3
 from msgspec import UNSET, ValidationError
-from msgspec.structs import replace
 
 from mirelay.ledger.machine import create_genesis_entry
 from mirelay.operator.configuration.layout import (
@@ -28,7 +27,7 @@ from mirelay.operator.genesis.staging import find_cache_directory
 from mirelay.operator.genesis.weights import write_genesis_weights
 from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.entries import decode_body
-from mirelay.protocol.network import CLIENT_VERSION, Genesis, Member, Role, TaskSpecification
+from mirelay.protocol.network import Genesis, Member, Role, TaskSpecification
 from mirelay.protocol.node_config import Peer
 from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.steering import Steering
@@ -91,9 +90,6 @@ def write_directories(
     parameters, turn_bytes, _ = derive_handoff_budget(
         specification, model.weights.manifest, model.step_ms
     )
-    if model.recipe.epsilon is not None and "min_client_version" not in specification.parameters:
-        # Client version 3 adds half of the noise that `epsilon` needs.
-        parameters = replace(parameters, min_client_version=CLIENT_VERSION)
     check_upload_size(parameters, turn_bytes)
     with tempfile.TemporaryDirectory(dir=layout.directory) as name:
         weights_path = Path(name) / "weights"
