@@ -24,6 +24,7 @@ import torch
 
 from mirelay.client.transfers import describe_blob
 from mirelay.contributor.head_tracker import HeldVersion
+from mirelay.contributor.pacing import Pacer
 from mirelay.contributor.selections import load_selection
 from mirelay.contributor.state import StateDirectory
 from mirelay.contributor.trainer import Trainer
@@ -44,7 +45,6 @@ from mirelay.validation.public_limits import GateLimits, encode_limits
 from mirelay.weights.segment import apply_segments
 
 TURN_ID, IMAGE_SIZE, METRIC_EXAMPLE_COUNT = 1, 112, 64
-SERIAL_PARTS = "apply", "rebase", "last step and update", "encode", "exclusions"
 METRIC_RANK, CLIPPED_RANK = 64, 128
 
 
@@ -119,10 +119,14 @@ def apply_result(parent, result):
 def run_turn(trainer, example_check, terms, base, other_result):
     """Run the effects of a turn in which `other_result` becomes the head just before the slot."""
     durations_ms, budget = defaultdict(float), trainer.start_session(base, terms)
+    is_released = not hasattr(trainer, "verify_parent")  # 0.5.0 has neither of the next two calls.
     for _ in range(budget.max_step_count - 1):
-        trainer.run_step()
+        step_ms = 1000 * timeit.timeit(trainer.run_step, number=1)
     if budget.can_split_step:
-        trainer.session.run_partial_step()
+        pacer = Pacer(dataclasses.replace(budget, step_ms=step_ms))
+        trainer.session.run_partial_step(*() if is_released else [pacer.last_batch_share])
+    if not is_released:
+        example_check.approve_planned_examples(trainer)
     early_count = trainer.session.used_example_count
     with record_duration(durations_ms, "apply"):
         head = apply_result(base, other_result) if other_result else base
@@ -133,12 +137,12 @@ def run_turn(trainer, example_check, terms, base, other_result):
     with record_duration(durations_ms, "encode"):
         result = trainer.encode_result(TURN_ID, trainer.get_trained_weights(), byte_share=1.0)
     with record_duration(durations_ms, "self-check"):
-        checked_result = trainer.check_result(result) or result
-    if checked_result is not result:  # Release 0.5.0 scales there, and the upload starts again.
-        durations_ms["encode"] += durations_ms.pop("self-check")
+        checked_result = trainer.check_result(result)
+    if is_released and checked_result is result:  # It ran beside the upload.
+        durations_ms["self-check"] = 0
     with record_duration(durations_ms, "exclusions"):
         example_check.require_allowed_examples(np.frombuffer(result.example_ids, "<u8"), trainer)
-    durations_ms["slot"] = sum(durations_ms[name] for name in SERIAL_PARTS)
+    durations_ms["slot"] = sum(durations_ms.values())
     example_count = trainer.session.used_example_count - early_count
     return durations_ms, example_count, head, checked_result
 
@@ -167,10 +171,11 @@ def compute_rooflines_ms(weights, optimizer, precision, example_count):
         "apply": 2 * pass_ms + hash_ms,
         "rebase": 4 * pass_ms,
         "last step and update": 3 * token_count * training_ms + 3 * pass_ms + update_ms,
-        "encode": 3 * pass_ms + hash_ms + 2 * METRIC_RANK * exact_ms,  # With the norm.
+        "encode": 3 * pass_ms + hash_ms,
+        "self-check": 2 * METRIC_RANK * exact_ms,
         "exclusions": 0,
     }
-    return rooflines_ms | {"slot": sum(rooflines_ms.values()), "self-check": hash_ms}
+    return rooflines_ms | {"slot": sum(rooflines_ms.values())}
 
 
 @click.command()

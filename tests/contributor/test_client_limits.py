@@ -14,7 +14,7 @@ from mirelay.validation.public_limits import adapt_limits
 @pytest.mark.parametrize(
     ("optimizer", "uses_client_limits", "rules_version", "expected"),
     [
-        ("whitened-muon", True, 5, 0.95),
+        ("whitened-muon", True, 5, 0.99),
         ("whitened-muon", True, 4, 1.3),
         ("whitened-muon", False, 5, 1.3),
         ("adamw", True, 5, 1.3),

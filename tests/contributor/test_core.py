@@ -14,7 +14,7 @@ from tests.support.contributor.core import BUDGET, RESULT, TURN, Device
 
 DELIVERY_TYPES = (
     effects.EncodeResult,
-    effects.CheckResult,
+    effects.SaveResult,
     effects.UploadResult,
     effects.SubmitResult,
 )
@@ -82,22 +82,21 @@ def test_new_head_during_any_effect_gives_a_new_step_and_result(running_type):
     assert device.step_versions[-1] == 1
 
 
-def test_shrunk_result_is_submitted_only_after_its_own_upload():
-    device, shrunk = Device(max_step_count=1), replace(RESULT, weights_hash="shrunk")
-    device.results |= {effects.EncodeResult: RESULT, effects.UploadResult: None}
+def test_result_is_uploaded_after_its_check_and_submitted_after_it_is_saved():
+    device = Device(max_step_count=1)
     device.follow_version(slot=SlotState.SUBMIT)
+    assert device.find_effect(effects.UploadResult) is None
+    device.finish_effect(effects.EncodeResult, RESULT)
+    device.finish_effect(effects.UploadResult)
     assert device.find_effect(effects.SubmitResult) is None
-    device.finish_effect(effects.CheckResult, shrunk)
-    assert device.find_effect(effects.SubmitResult) is None
-    assert device.find_effect(effects.UploadResult).result is shrunk
-    device.run_effects()
-    assert device.find_effect(effects.SubmitResult).result is shrunk
+    device.finish_effect(effects.SaveResult)
+    assert device.find_effect(effects.SubmitResult).result is RESULT
 
 
-def test_failed_self_check_withdraws_an_uploaded_result():
+def test_damaged_parent_withdraws_an_uploaded_result():
     device = Device(max_step_count=1)
     device.results |= dict.fromkeys(DELIVERY_TYPES, RESULT)
-    device.results[effects.CheckResult] = SelfCheckError()
+    device.results[effects.SaveResult] = SelfCheckError()
     device.follow_version(slot=SlotState.SUBMIT)
     assert device.find_effect(effects.Withdraw).cause is WithdrawalCause.SELF_CHECK
 
@@ -160,7 +159,7 @@ def test_orderly_stop_ends_the_training_and_submits_after_the_check():
     device.finish_effect(effects.EncodeResult, RESULT)
     device.finish_effect(effects.UploadResult)
     assert device.find_effect(effects.SubmitResult) is None
-    device.finish_effect(effects.CheckResult, RESULT)
+    device.finish_effect(effects.SaveResult, RESULT)
     assert not device.core.is_finished
     device.finish_effect(effects.SubmitResult)
     assert device.core.is_finished
@@ -199,16 +198,28 @@ def test_frozen_layers_are_computed_between_the_draw_and_the_turn():
 
 
 @pytest.mark.parametrize(("step_ms", "is_split"), [(1000, True), (100, False)])
-def test_ready_member_runs_most_of_a_long_last_step_before_its_slot(step_ms, is_split):
+def test_member_runs_most_of_a_long_last_step_before_it_requests_a_slot(step_ms, is_split):
     device = Device(max_step_count=18, can_split_step=True, step_ms=step_ms)
     device.follow_version()
     assert (device.find_effect(effects.RunPartialStep) is not None) == is_split
+    assert (device.create_presence().progress < 1) == is_split
     if is_split:
         device.follow_version(1)
         assert device.find_effect(effects.RebaseSession) is None
         device.finish_effect(effects.RunPartialStep)
     device.follow_version(2)
     assert device.find_effect(effects.RunPartialStep) is None
+    assert device.create_presence().progress == 1
     device.follow_version(3, SlotState.PREPARE)
     assert device.step_versions == [0] * 17 + [3]
     assert device.find_effect(effects.EncodeResult)
+
+
+def test_slower_member_leaves_fewer_examples_for_its_slot():
+    shares = []
+    for step_ms in (400, 2000):
+        device = Device(max_step_count=2, can_split_step=True, step_ms=step_ms)
+        device.follow_version()
+        shares.append(device.find_effect(effects.RunPartialStep).remaining_share)
+    assert shares[0] == pytest.approx(5 * shares[1])
+    assert shares[0] < 1 / 4

@@ -5,8 +5,6 @@ import pytest
 
 from mirelay.client.errors import InvalidResponseError
 from mirelay.client.metric_files import MetricFiles
-from mirelay.contributor.head_tracker import HeldVersion
-from mirelay.contributor.submission import SelfCheckError
 from mirelay.contributor.work import fetch_terms
 from mirelay.validator.terms import TermsReader
 
@@ -43,12 +41,12 @@ async def test_validator_reloads_the_metric_from_verified_bytes(network, trainer
     assert path.read_bytes() == expected
 
 
-async def test_self_check_refuses_a_child_of_damaged_weights(network, trainer):
-    weights = trainer.runner.create_initial_weights(0)
-    head = HeldVersion(0, weights.compute_hash(), weights)
-    trainer.start_session(head, await fetch_terms(network.client))
-    trainer.run_step()
-    trainer.check_result(trainer.encode_result(1, trainer.get_trained_weights(), 1.0))
-    weights.parameters.view(np.uint32)[0] ^= 1
-    with pytest.raises(SelfCheckError, match="version 0 is damaged"):
-        trainer.check_result(trainer.encode_result(1, trainer.get_trained_weights(), 1.0))
+async def test_child_of_damaged_weights_is_never_submitted(network, caplog):
+    def damage_parent(trainer):
+        trainer.base.weights.parameters.view(np.uint32)[0] ^= 1
+        return trainer.get_trained_weights()
+
+    options = network.create_options(create_weights=damage_parent)
+    (turn,) = await network.contribute(await network.create_account(), options)
+    assert (turn.submission, turn.settlement.forfeited) == (None, 0)
+    assert "version 0 is damaged" in caplog.text

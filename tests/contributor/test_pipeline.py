@@ -119,14 +119,10 @@ async def test_small_collection_finishes_before_an_earlier_large_one(network, tm
     assert [(turn.turn_id, turn.version) for turn in turns] == [(2, 1), (1, 2)]
 
 
-async def test_overshooting_result_is_shrunk_and_uploaded_again(network, caplog):
+async def test_overshooting_result_is_clipped_before_its_only_upload(network, caplog):
     uploaded_results = []
 
-    class SlowChecker(ScriptedContributor):
-        async def check_result(self, turn, result):
-            await self.is_uploaded.wait()
-            return await super().check_result(turn, result)
-
+    class UploadRecorder(ScriptedContributor):
         async def upload_result(self, turn, result):
             uploaded_results.append(result)
             await super().upload_result(turn, result)
@@ -139,12 +135,14 @@ async def test_overshooting_result_is_shrunk_and_uploaded_again(network, caplog)
         trainer.limits = replace(trainer.limits, max_norm=0.8 * norm)
         return weights
 
-    async with run_contributor(network, 0, SlowChecker, create_weights=exceed_norm_limit) as member:
+    async with run_contributor(
+        network, 0, UploadRecorder, create_weights=exceed_norm_limit
+    ) as member:
         turn = await finish_turn(member)
-    first, second = uploaded_results
-    assert first.weights_hash != second.weights_hash == turn.submission.weights_hash
-    assert (turn.version, turn.submission.segments) == (1, second.references)
-    assert "The result is reduced" in caplog.text
+    (result,) = uploaded_results
+    assert result.weights_hash == turn.submission.weights_hash
+    assert (turn.version, turn.submission.segments) == (1, result.references)
+    assert "The result is clipped" in caplog.text
 
 
 async def test_upload_and_training_survive_a_leader_change(tmp_path):

@@ -7,7 +7,7 @@ from tests.support.contributor.core import RESULT, Device
 
 def create_device():
     device = Device(max_step_count=10, required_step_count=4)
-    device.results |= dict.fromkeys([effects.EncodeResult, effects.CheckResult], RESULT)
+    device.results |= dict.fromkeys([effects.EncodeResult, effects.SaveResult], RESULT)
     return device
 
 

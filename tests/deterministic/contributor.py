@@ -113,8 +113,8 @@ class Contributor(Client):
                 self._send_command(effect, commands.JoinQueue(client_version=CLIENT_VERSION))
             case effects.UploadResult():
                 self._continue_effect(self.world.draw_delay(), self._upload_result, effect)
-            case effects.CheckResult():
-                self._continue_effect(self.world.draw_delay(), self._check_result, effect)
+            case effects.SaveResult():
+                self._continue_effect(self.world.draw_delay(), self._save_result, effect)
             case effects.SubmitResult():
                 self._submit_result(effect)
             case effects.Withdraw():
@@ -172,10 +172,9 @@ class Contributor(Client):
         self.world.checker.lineage.trained_hashes[weights_hash] = self._trained_hash
         return EncodedTurn(turn.turn_id, self._base_hash, segments, weights_hash, b"")
 
-    def _check_result(self, effect):
-        is_shrunk = self.world.random.random() < 0.1
-        self._saved_result = self._create_result(effect.turn) if is_shrunk else effect.result
-        self._finish_effect(effect, self._saved_result)
+    def _save_result(self, effect):
+        self._saved_result = effect.result
+        self._finish_effect(effect, None)
 
     def _upload_result(self, effect):
         handler = partial(self._put_segments, effect.turn, effect.result)

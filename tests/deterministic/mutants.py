@@ -205,10 +205,10 @@ def keep_result_across_heads():
     record_reply = TurnMachine.record_reply
 
     def keep_result(self, now_ms, reply):
-        result = self._checked_result if self.phase is Phase.DELIVERING else None
+        result = self._saved_result if self.phase is Phase.DELIVERING else None
         record_reply(self, now_ms, reply)
         if result is not None:
-            self._result, self._checked_result, self.phase = result, result, Phase.DELIVERING
+            self._result, self._saved_result, self.phase = result, result, Phase.DELIVERING
 
     return [patch.object(TurnMachine, "record_reply", keep_result)]
 

@@ -92,7 +92,7 @@ def test_split_step_has_the_result_of_a_whole_one(example_count, expected_sizes)
     ):
         for _ in range(network.recipe.count_max_steps(example_count) - 1):
             run_recipe_step(session, network.recipe, 0)
-        session.run_partial_step()
+        session.run_partial_step(1 / 4)
         run_recipe_step(session, network.recipe, 0)
         actual = session.get_live_weights()
     assert [len(call.args[0]) for call in load_batch.call_args_list] == expected_sizes

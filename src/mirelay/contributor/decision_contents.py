@@ -115,9 +115,21 @@ def refresh_selection_since(
     return refresh_selection(directory, task, data_path)
 
 
-def list_exclusion_rules(selection: DataSelection) -> object:
+def list_exclusion_rules(selection: DataSelection) -> list[tuple[Iterable[bytes], ...]]:
     selections = [selection, *(item.selection for item in selection.related_selections)]
     return [(item.exclude_patterns, item.review.excluded_paths) for item in selections]
+
+
+def list_excluded_paths(selection: DataSelection) -> list[bytes]:
+    """Return the patterns and the paths of all records."""
+    return [path for rules in list_exclusion_rules(selection) for paths in rules for path in paths]
+
+
+def may_read_directory(directory: Path, selection: DataSelection) -> bool:
+    """Return False if neither a scan nor a partial `refresh_selection` enters `directory`."""
+    if (reason := find_exclusion(directory)) not in _HIDDEN_REASONS:
+        return reason is None
+    return any(_may_enter(directory.name, path) for path in list_excluded_paths(selection))
 
 
 def store_origin(directory: StateDirectory, data_path: Path, files: Sequence[PhotoFile]) -> None:

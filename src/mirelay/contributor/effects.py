@@ -76,19 +76,21 @@ class RunStep(TurnEffect):
 class RunPartialStep(TurnEffect):
     """Accumulate the gradient of most of the next step's batch. The weights do not change."""
 
+    remaining_share: float  # Of that batch.
+
 
 class RebaseSession(TurnEffect):
     """Move the session to the held version."""
 
 
 class EncodeResult(TurnEffect):
-    """The session continues. Result: the `EncodedTurn`, or a `SelfCheckError`."""
+    """The session continues. Result: the checked `EncodedTurn`, or a `SelfCheckError`."""
 
     byte_share: float  # Of the network's bits per parameter.
 
 
-class CheckResult(TurnEffect):
-    """Check and save it. Result: `result`, a smaller replacement, or a `SelfCheckError`."""
+class SaveResult(TurnEffect):
+    """Verify its parent, and store it with its examples. Result: None, or a `SelfCheckError`."""
 
     result: EncodedTurn
 

@@ -21,6 +21,7 @@ from mirelay.contributor import effects
 from mirelay.contributor.check.link_probe import measure_uplink
 from mirelay.contributor.check.resources import require_resources
 from mirelay.contributor.core import ContributorCore
+from mirelay.contributor.data_stamps import has_example_stamps
 from mirelay.contributor.effect_runner import EffectRunner
 from mirelay.contributor.moved_records import require_current_record, require_retained_submission
 from mirelay.contributor.pacing import TurnBudget
@@ -167,6 +168,9 @@ class Contributor(Worker):
         terms, head = await self.fetch_terms(turn), self.head_tracker.head
         _logger.info("Turn %d starts on weights %s.", turn.turn_id, head.weights_hash)
         budget = await self.run_computation(lambda: self.trainer.start_session(head, terms))
+        if has_example_stamps((await self.client.get_genesis()).task):
+            check = await self._get_example_check()
+            await asyncio.to_thread(check.approve_planned_examples, self.trainer)
         return self._add_measurements(budget)
 
     async def run_step(self) -> None:
@@ -174,8 +178,9 @@ class Contributor(Worker):
         if await self._run_training(self.trainer.run_step, self._trained_version == version):
             self._trained_version = version
 
-    async def run_partial_step(self) -> None:
-        await self._run_training(self.trainer.session.run_partial_step, is_optional=True)
+    async def run_partial_step(self, remaining_share: float) -> None:
+        session = self.trainer.session
+        await self._run_training(lambda: session.run_partial_step(remaining_share), True)
 
     async def _run_training(self, function: Callable[[], None], is_optional: bool) -> bool:
         """Return False if a stop signal ended a task's child process, and earlier steps suffice."""
@@ -269,10 +274,10 @@ class Contributor(Worker):
             effects.LoadResult: lambda: self._load_result(effect.turn),
             effects.StartSession: lambda: self.start_session(effect.turn),
             effects.RunStep: self.run_step,
-            effects.RunPartialStep: self.run_partial_step,
+            effects.RunPartialStep: lambda: self.run_partial_step(effect.remaining_share),
             effects.RebaseSession: self.rebase_session,
-            effects.EncodeResult: lambda: self.encode_result(effect.turn, effect.byte_share),
-            effects.CheckResult: lambda: self._check_and_save(effect.turn, effect.result),
+            effects.EncodeResult: lambda: self._encode_and_check(effect.turn, effect.byte_share),
+            effects.SaveResult: lambda: self._save_result(effect.turn, effect.result),
             effects.UploadResult: lambda: self.upload_result(effect.turn, effect.result),
             effects.SubmitResult: lambda: self.submit_result(effect.turn, effect.result),
             effects.Withdraw: lambda: self._explain_and_withdraw(effect),
@@ -432,8 +437,13 @@ class Contributor(Worker):
                 return None
         return result
 
-    async def _check_and_save(self, turn: Turn, result: EncodedTurn) -> EncodedTurn:
+    async def _encode_and_check(self, turn: Turn, byte_share: float) -> EncodedTurn:
+        return await self.check_result(turn, await self.encode_result(turn, byte_share))
+
+    async def _save_result(self, turn: Turn, result: EncodedTurn) -> None:
         def save_result() -> None:
+            if self.has_trainer and self.trainer.has_session:
+                self.trainer.verify_parent()
             require_retained_submission(self.device)  # A new entry would hide a rollback.
             # Before the submission, which can be accepted while this process is stopped.
             self.used_examples.add_submission(
@@ -445,9 +455,7 @@ class Contributor(Worker):
             except OSError as error:
                 _logger.warning("A restart would have to train this turn again: %s", error)
 
-        result = await self.check_result(turn, result)
         await self.run_computation(save_result)
-        return result
 
     async def _explain_and_withdraw(self, effect: effects.Withdraw) -> None:
         _logger.warning("Withdrawing from turn %d. %s", effect.turn.turn_id, effect.explanation)

@@ -8,6 +8,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from mirelay.client.transfers import read_verified_blob
 from mirelay.contributor.copies import find_used_copies
@@ -55,19 +56,24 @@ from mirelay.tasks.training.recipe import RecipeSettings
 from mirelay.tasks.training.recipe_training import run_recipe_step, start_recipe_session
 from mirelay.tasks.training.runner import ModelRunner
 from mirelay.tasks.training.session import TrainingSession
-from mirelay.validation.findings import EXCESS_REASON_CODES
 from mirelay.validation.public_checks import (
     check_public_limits,
+    clip_buffers,
+    compute_buffer_changes,
+    compute_clip_factor,
     has_low_confidence,
     measure_delta,
-    shrink_child,
 )
 from mirelay.validation.public_limits import GateLimits, adapt_limits, derive_client_limits
 from mirelay.validation.turn_settings import load_turn_settings
 from mirelay.weights.model_weights import Weights
-from mirelay.weights.segment import get_minimum_segment_size, get_turn_byte_budget
+from mirelay.weights.segment import (
+    create_child,
+    get_minimum_segment_size,
+    get_turn_byte_budget,
+    rescale_segment,
+)
 
-_MAX_SHRINK_COUNT = 4
 _ROTATED_SUBMISSION_COUNT = 12  # `contribute` stops after so many refusals in a row.
 
 _logger = logging.getLogger(__name__)
@@ -77,6 +83,7 @@ class Trainer:
     """One thread at a time may use it. Call `select_examples` before any training."""
 
     indices: Indices  # The unused examples, in the order of training.
+    planned_indices: Indices  # Those that the newest session may read.
     data_stamps: frozenset[int]  # Of the files that `dataset` may depend on.
     recipe: RecipeSettings
     limits: GateLimits
@@ -102,7 +109,6 @@ class Trainer:
         self._data_path = data_path
         self.selection = selection or DataSelection()
         self._bits_per_parameter = 0.0
-        self._byte_share = 1.0  # Of the newest result.
         self.load_dataset(self.read_data_stamps())
 
     def read_data_stamps(self) -> frozenset[int]:
@@ -224,6 +230,7 @@ class Trainer:
         self.run_step()
         step_end_time = time.monotonic()
         self.encode_result(0, self.get_trained_weights(), byte_share=1.0)
+        self.metric.compute_delta_norm(weights, self._child)  # The self-check's main part.
         steps_s = (
             REQUIRED_STEP_MARGIN * (budget.required_step_count - 1) * (step_end_time - start_time)
         )
@@ -262,7 +269,7 @@ class Trainer:
         task, batch_size = self.runner.task, self.recipe.batch_size
         required_step_count = count_required_steps(task, batch_size)
         step_count = max(step_count, required_step_count)
-        indices = self.indices[: step_count * batch_size]
+        self.planned_indices = indices = self.indices[: step_count * batch_size]
         if self.recipe.is_preconditioned:  # Its equal batches can be smaller than `batch_size`.
             batches = np.array_split(indices, math.ceil(len(indices) / batch_size))
             read_counts = np.cumsum(list(map(len, batches)))
@@ -290,6 +297,8 @@ class Trainer:
 
     def run_step(self) -> None:
         run_recipe_step(self.session, self.recipe, self.base.version)
+        if self.session.step_count == 1:  # It hashes the whole backbone, which outlasts a slot.
+            self.session.check_frozen_parameters()
 
     def rebase_session(self, head: HeldVersion) -> None:
         """Skipping versions gives the same weights as rebasing on each, with no step between."""
@@ -301,10 +310,9 @@ class Trainer:
 
     def get_trained_weights(self) -> Weights:
         """The result is valid until the next step or rebase."""
-        return self.session.get_live_weights()
+        return self.session.get_live_weights(checks_frozen_parameters=False)
 
     def encode_result(self, turn_id: int, trained: Weights, byte_share: float) -> EncodedTurn:
-        self._byte_share = byte_share
         vars(self).pop("_child", None)  # The new one needs its memory.
         trim_heap(trained)
         result, self._child = create_encoded_turn(
@@ -322,28 +330,37 @@ class Trainer:
         # Validators of 0.4.0 answer smaller deltas with too high a rate.
         if self.uses_client_limits and self._rules_version >= 5:
             limits = derive_client_limits(limits, self.recipe)
-        parent, shrink_count = self.base.weights, 0
-        while True:
-            delta = measure_delta(self.metric, parent, self._child)
-            if (finding := check_public_limits(limits, parent, self._child, delta)) is None:
-                self._verify_parent()
-                self.has_doubtful_labels = has_low_confidence(limits, parent, delta)
-                if self.has_doubtful_labels:
-                    _logger.warning(WRONG_LABELS_WARNING)
-                return result
-            if finding.reason_code not in EXCESS_REASON_CODES or shrink_count == _MAX_SHRINK_COUNT:
-                raise SelfCheckError(explain_finding(finding))
-            _logger.info("The result is reduced to pass the check %s.", finding.reason_code)
-            shrunk, shrink_count = (
-                shrink_child(limits, parent, self._child, delta),
-                shrink_count + 1,
-            )
-            del delta  # The encoder needs its memory.
-            result = self.encode_result(result.turn_id, shrunk, self._byte_share)
-            del shrunk
+        parent = self.base.weights
+        delta = measure_delta(self.metric, parent, self._child)
+        factor = compute_clip_factor(limits, delta.norm)
+        if factor < 1 or any(
+            change > limits.get_buffer_limit(name)
+            for name, change in compute_buffer_changes(parent, self._child).items()
+        ):
+            _logger.info("The result is clipped, and its delta multiplied by %.3g.", factor)
+            result = self._clip_result(result, limits, factor)
+            delta = delta._replace(norm=factor * delta.norm)
+        if finding := check_public_limits(limits, parent, self._child, delta):
+            raise SelfCheckError(explain_finding(finding))
+        self.has_doubtful_labels = has_low_confidence(limits, parent, delta)
+        if self.has_doubtful_labels:
+            _logger.warning(WRONG_LABELS_WARNING)
+        return result
 
-    def _verify_parent(self) -> None:
-        """A child of damaged weights, as from a spill file, would forfeit with `hash_mismatch`."""
+    def _clip_result(self, result: EncodedTurn, limits: GateLimits, factor: float) -> EncodedTurn:
+        parent, (segment,) = self.base.weights, result.segments
+        segments = (rescale_segment(segment, factor, clip_buffers(limits, parent, self._child)),)
+        del self._child  # The new one needs its memory.
+        self._child = create_child(
+            parent, segments, parent_hash=result.parent_hash, turn_id=result.turn_id
+        )
+        return replace(result, segments=segments, weights_hash=self._child.compute_hash())
+
+    def verify_parent(self) -> None:
+        """A child of damaged weights, as from a spill file, would forfeit with `hash_mismatch`.
+
+        Call this between the encoding and the submission.
+        """
         if (actual_hash := self.base.weights.compute_hash()) != self.base.weights_hash:
             raise SelfCheckError(
                 f"The local copy of version {self.base.version} is damaged: it has hash "

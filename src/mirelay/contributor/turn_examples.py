@@ -3,14 +3,21 @@
 from __future__ import annotations
 
 import os
+from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 import msgspec
 import numpy as np
 
-from mirelay.contributor.data_stamps import read_data_stamps
-from mirelay.contributor.decision_contents import list_exclusion_rules, refresh_selection_since
+from mirelay.contributor.data_stamps import has_task_suffix, read_data_stamps
+from mirelay.contributor.decision_contents import (
+    list_excluded_paths,
+    list_exclusion_rules,
+    may_read_directory,
+    refresh_selection_since,
+)
 from mirelay.contributor.selections import load_selection
 from mirelay.contributor.state import StateDirectory
 from mirelay.contributor.submission import SelfCheckError
@@ -18,13 +25,15 @@ from mirelay.protocol.network import TaskSpecification
 from mirelay.tasks.custom.pinning import load_pinned_task
 from mirelay.tasks.data.example_ids import AliasedDataset, list_example_ids
 from mirelay.tasks.data.selection import DataSelection
-from mirelay.tasks.photos.exclusions import find_exclusion
 from mirelay.tasks.photos.options import PHOTO_OPTION_TYPES
 from mirelay.tasks.photos.scanning import scan_directory
 from mirelay.tasks.task import Dataset, ExampleIds, TaskError
 
 if TYPE_CHECKING:
     from mirelay.contributor.trainer import Trainer
+
+
+_PathStamps = dict[bytes, tuple[int, int, int, int] | None]
 
 
 class _Approval(msgspec.Struct, frozen=True):
@@ -36,19 +45,34 @@ class _Approval(msgspec.Struct, frozen=True):
     paths: list[bytes] | None  # Of `stamps`, if the dataset knows them.
 
 
+class _Verification(msgspec.Struct, frozen=True):
+    """A check of `ids` that has passed, with the inputs that were read before it."""
+
+    ids: ExampleIds
+    selection: DataSelection
+    stamps: _PathStamps
+
+
 class TurnExampleCheck:
-    """Each call blocks, and any thread may make it."""
+    """Each call blocks, and any thread may make it (journal/member-slot.md)."""
 
     def __init__(self, directory: StateDirectory, task: TaskSpecification, data_path: Path) -> None:
         self._directory, self._task, self._data_path = directory, task, data_path
         self._approval: _Approval | None = None
-        self._directory_stamps: object = None  # At the last `refresh_selection`.
+        self._verification: _Verification | None = None
+        self._tree_stamps: _PathStamps | None = None  # At the last `refresh_selection`.
 
     def refresh_selection(self, previous: DataSelection | None = None) -> DataSelection:
-        stamps = self._read_directory_stamps()
+        stamps = self._read_tree_stamps()
         selection = refresh_selection_since(self._directory, self._task, self._data_path, previous)
-        self._directory_stamps = stamps
+        self._tree_stamps = stamps
         return selection
+
+    def approve_planned_examples(self, trainer: Trainer) -> None:
+        """Scan before the slot, so that `require_allowed_examples` only compares stamps."""
+        ids = list_example_ids(trainer.dataset)[trainer.planned_indices]
+        with suppress(SelfCheckError):  # The turn may end before it reads that example.
+            self.require_allowed_examples(ids, trainer)
 
     def require_allowed_examples(self, ids: ExampleIds, trainer: Trainer | None) -> None:
         """Raise `SelfCheckError` unless a new load of DATA would yield all of `ids`.
@@ -56,18 +80,20 @@ class TurnExampleCheck:
         That load is omitted if nothing has changed since the last one, or since that of `trainer`.
         """
         try:
-            stamps = self._read_directory_stamps()
-            if stamps is None or stamps != self._directory_stamps:
+            if self._is_verified(ids):
+                return
+            stamps = self._read_tree_stamps()
+            if stamps != self._tree_stamps and list_excluded_paths(self._read_selection()):
                 # An excluded directory may have received a copy.
                 source = self._approval or trainer
                 self.refresh_selection(source.selection if source else None)
-            if self._approval is not None and self._is_current(self._approval, ids):
+            if self._approval is not None and self._verify_approval(self._approval, ids, stamps):
                 return
             if trainer is not None:
                 approval = _approve_examples(
                     ids, trainer.dataset, trainer.selection, trainer.data_stamps
                 )
-                if self._is_current(approval, ids):
+                if self._verify_approval(approval, ids, stamps):
                     self._approval = approval
                     return
             approval = self._load_examples(ids, trainer)
@@ -96,24 +122,48 @@ class TurnExampleCheck:
             return msgspec.structs.replace(approval, ids=ids)
         return approval
 
-    def _read_directory_stamps(self) -> dict[str, int] | None:
-        """They change with each new photo, and cost far less than a scan. Other files can grow."""
-        if self._task.name not in PHOTO_OPTION_TYPES:
-            return None
-        selection, stamps = self._read_selection(), {}
-        selections = [selection, *(item.selection for item in selection.related_selections)]
-        if any(item.exclude_patterns or item.review.exclusions for item in selections):
-            for parent, names, _ in os.walk(self._data_path):
-                stamps[parent] = Path(parent).stat().st_mtime_ns
-                names[:] = [name for name in names if not find_exclusion(Path(parent, name))]
+    def _read_tree_stamps(self) -> _PathStamps:
+        """They change with each new file, and with each one that can grow, which a photo cannot."""
+        selection, can_grow = self._read_selection(), self._task.name not in PHOTO_OPTION_TYPES
+        stamps = _read_stamps([root := bytes(self._data_path)])
+        for parent, child_names, file_names in os.walk(root):
+            file_names = [
+                name
+                for name in file_names
+                if name == b".hidden" or (can_grow and has_task_suffix(self._task, name))
+            ]
+            # A directory's stamp precedes its listing, so that no new entry is missed.
+            stamps |= _read_stamps(parent + b"/" + name for name in (*child_names, *file_names))
+            child_names[:] = [
+                name
+                for name in child_names
+                if may_read_directory(Path(os.fsdecode(parent), os.fsdecode(name)), selection)
+            ]
         return stamps
 
     def _read_selection(self) -> DataSelection:
         """It is not cached, because it also depends on other records' directories and links."""
         return load_selection(self._directory, self._data_path)
 
-    def _is_current(self, approval: _Approval, ids: ExampleIds) -> bool:
-        selection = self._read_selection()
+    def _is_verified(self, ids: ExampleIds) -> bool:
+        return (
+            (verification := self._verification) is not None
+            and bool(np.isin(ids, verification.ids).all())
+            and self._read_selection() == verification.selection
+            and _read_stamps(verification.stamps) == verification.stamps
+        )
+
+    def _verify_approval(self, approval: _Approval, ids: ExampleIds, stamps: _PathStamps) -> bool:
+        selection, root = self._read_selection(), bytes(self._data_path)
+        stamps = stamps | _read_stamps(root + b"/" + path for path in approval.paths or ())
+        if not self._is_current(approval, ids, selection):
+            return False
+        # The directories of a link's target can become hidden, and have no stamps here.
+        if not any(map(os.path.islink, stamps.keys() - {root})):
+            self._verification = _Verification(ids, selection, stamps)
+        return True
+
+    def _is_current(self, approval: _Approval, ids: ExampleIds, selection: DataSelection) -> bool:
         if _get_exclusions(selection) != _get_exclusions(approval.selection):
             return False
         if not np.isin(ids, approval.ids).all():
@@ -127,6 +177,15 @@ class TurnExampleCheck:
                 self._data_path, names, is_contributed=True, only_paths=approval.paths
             )
         return approval.stamps <= set(map(hash, scan.files))
+
+
+def _read_stamps(paths: Iterable[bytes]) -> _PathStamps:
+    stamps: _PathStamps = dict.fromkeys(paths)
+    for path in stamps:
+        with suppress(OSError):
+            status = os.stat(path)  # noqa: PTH116
+            stamps[path] = status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
+    return stamps
 
 
 def _approve_examples(

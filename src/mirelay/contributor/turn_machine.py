@@ -27,7 +27,7 @@ _VERSION_READERS = (
     effects.StartSession,
     effects.RebaseSession,
     effects.EncodeResult,
-    effects.CheckResult,
+    effects.SaveResult,
 )
 
 
@@ -40,7 +40,7 @@ class Phase(Enum):
     LOADING = auto()
     TRAINING = auto()
     ENCODING = auto()
-    DELIVERING = auto()  # The self-check and the upload run side by side, then the submission.
+    DELIVERING = auto()  # The result is saved beside its upload, and then submitted.
     WITHDRAWING = auto()
     ENDED = auto()
 
@@ -56,19 +56,20 @@ class TurnMachine:
         self._running = running
         self._is_stopping = False
         self._is_trained = False
+        self._is_ready = False  # It is trained, and has computed all that can precede a slot.
         self._base_version: int | None = None  # On which the session started or was last rebased.
         self._trained_version: int | None = None  # The base of the last step.
         self._step_start_ms = self._slot_start_ms = 0.0
         self._time_share = 0.0  # Of the turn's duration.
         self._result: EncodedTurn | None = None
-        self._checked_result: EncodedTurn | None = None
+        self._saved_result: EncodedTurn | None = None
         self._uploaded_result: EncodedTurn | None = None
         self._retry_ms = 0.0  # The earliest time of the next upload or submission.
         self._withdrawal: effects.Withdraw | None = None
 
     @property
     def progress(self) -> float:
-        if self._is_trained or self._result is not None:
+        if self._is_ready or self._result is not None:
             return 1.0
         share = self.pacer.step_count / self.pacer.budget.max_step_count if self.pacer else 0.0
         return min(max(share, self._time_share), _MAX_UNFINISHED_PROGRESS)
@@ -93,7 +94,7 @@ class TurnMachine:
         return (
             self.phase is Phase.DELIVERING
             and self.slot is SlotState.SUBMIT
-            and self._result is self._checked_result is self._uploaded_result
+            and self._result is self._saved_result is self._uploaded_result
         )
 
     def record_reply(self, now_ms: float, reply: PresenceReply) -> None:
@@ -106,7 +107,7 @@ class TurnMachine:
             self._running.cancel_effects(
                 effects.LoadResult, effects.UploadResult, effects.SubmitResult
             )
-            self._result = self._checked_result = self._uploaded_result = None
+            self._result = self._saved_result = self._uploaded_result = None
             if self.phase in (Phase.ENCODING, Phase.DELIVERING):
                 self.phase = Phase.TRAINING
 
@@ -128,7 +129,7 @@ class TurnMachine:
             case _ if isinstance(result, SelfCheckError):
                 self._withdraw_turn(WithdrawalCause.SELF_CHECK, str(result))
             case effects.LoadResult():
-                self._result = self._checked_result = result
+                self._result = self._saved_result = result
                 self.phase = Phase.TRAINING if result is None else Phase.DELIVERING
             case effects.StartSession():
                 self.pacer = Pacer(result)
@@ -139,10 +140,8 @@ class TurnMachine:
                 self.pacer.record_partial_step(now_ms - self._step_start_ms)
             case effects.EncodeResult() if self.phase is Phase.ENCODING:
                 self._result, self.phase = result, Phase.DELIVERING
-            case effects.CheckResult() if self.phase is Phase.DELIVERING:
-                if result is not self._result:
-                    self._running.cancel_effects(effects.UploadResult)
-                self._result = self._checked_result = result
+            case effects.SaveResult():
+                self._saved_result = effect.result
             case effects.UploadResult():
                 self._uploaded_result = effect.result
             case effects.SubmitResult() | effects.Withdraw():
@@ -166,6 +165,7 @@ class TurnMachine:
             self._time_share = max(self._time_share, elapsed_ms / self.pacer.budget.duration_ms)
             self._is_trained |= self.pacer.is_trained(elapsed_ms)
             self._is_trained |= self._is_stopping and self.can_deliver
+            self._is_ready |= self._is_trained and not self._should_split_step(self.pacer)
         match self.phase:
             case Phase.LOADING:
                 start_effect(effects.LoadResult(turn))
@@ -181,15 +181,20 @@ class TurnMachine:
             case Phase.WITHDRAWING if self._withdrawal is not None:
                 start_effect(self._withdrawal)
 
+    def _should_split_step(self, pacer: Pacer) -> bool:
+        return pacer.should_split_step and not (pacer.should_train_while_ready or self._is_stopping)
+
     def _plan_training(self, pacer: Pacer, now_ms: float) -> None:
         head_version = self.turn.parent_version
         if not self._is_trained:
             should_train = True
         elif self.slot is SlotState.NONE:
             should_train = pacer.should_train_while_ready and not self._is_stopping
-            if pacer.should_split_step and not (should_train or self._is_stopping):
+            if self._should_split_step(pacer):
                 self._step_start_ms = now_ms
-                self._running.start_effect(effects.RunPartialStep(self.turn))
+                self._running.start_effect(
+                    effects.RunPartialStep(self.turn, pacer.last_batch_share)
+                )
         elif self._base_version != head_version:
             should_train = False
         else:
@@ -211,8 +216,8 @@ class TurnMachine:
         # An early upload would often be overtaken, and two of them reveal the step between them.
         if self._uploaded_result is not result and self.slot is SlotState.SUBMIT:
             start_effect(effects.UploadResult(turn, result, delay_ms=delay_ms))
-        if self._checked_result is not result:
-            start_effect(effects.CheckResult(turn, result))
+        if self._saved_result is not result:
+            start_effect(effects.SaveResult(turn, result))
         if self._can_submit:
             start_effect(effects.SubmitResult(turn, result, delay_ms=delay_ms))
 

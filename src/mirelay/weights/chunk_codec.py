@@ -5,6 +5,7 @@ the addition to the weight is the only rounding. Fused multiply-add cannot chang
 """
 
 import struct
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from itertools import accumulate, pairwise
 
@@ -14,7 +15,7 @@ from numpy.typing import NDArray
 
 from mirelay.weights.manifest import Manifest, TensorRole
 from mirelay.weights.model_weights import FloatArray
-from mirelay.weights.parallel import ScratchArray
+from mirelay.weights.parallel import CACHED_BLOCK_SIZE, Result, ScratchArray, map_in_threads
 
 # Smaller chunks need more NumPy calls, for which threads contend on the GIL.
 MAX_CHUNK_SIZE = 1 << 22
@@ -90,6 +91,14 @@ def list_chunks(manifest: Manifest) -> list[Chunk]:
     return chunks
 
 
+def map_chunks(function: Callable[[int], Result], chunks: Sequence[Chunk]) -> list[Result]:
+    """Call `function` with each index. The largest chunks start first, so threads end together."""
+    sizes = [chunk.element_count for chunk in chunks]
+    order = sorted(range(len(sizes)), key=sizes.__getitem__, reverse=True)
+    results = dict(zip(order, map_in_threads(function, order, sum(sizes)), strict=True))
+    return [results[index] for index in range(len(sizes))]
+
+
 def round_scale(scale: float) -> float:
     """Return the valid scale that is nearest to `scale`."""
     return _decode_scale(_encode_scale(scale))
@@ -125,6 +134,11 @@ def encode_layered_chunk(
     return b"".join([_encode_scale(scale), _STREAM_LENGTHS.pack(*map(len, streams)), *streams])
 
 
+def rescale_chunk(payload: memoryview, factor: float) -> bytes:
+    """Multiply the update in `payload` by `factor`, within the rounding of a scale."""
+    return _encode_scale(factor * _decode_scale(payload[: _SCALE.size])) + payload[_SCALE.size :]
+
+
 def read_chunk_length(chunk: Chunk, data: memoryview) -> int:
     """Return the byte count of the encoded `chunk` at the start of `data`."""
     length = chunk.minimum_byte_count
@@ -148,13 +162,14 @@ def apply_chunk(chunk: Chunk, payload: memoryview, source: FloatArray, target: F
     packed_frame, *sparse_streams = (data[start:stop] for start, stop in pairwise(offsets))
     if packed_frame:
         _add_codes(_decode_packed_codes(packed_frame, chunk.element_count), scale, source, target)
-    elif source is not target:
-        target[...] = source
-    if any(sparse_streams):
-        indices, codes = _decode_sparse_codes(chunk.element_count, *sparse_streams)
-        codes *= scale
-        codes += target.take(indices)
-        target[indices] = codes
+        source = target
+    indices, codes = _decode_sparse_codes(chunk.element_count, *sparse_streams)
+    codes *= scale
+    starts = range(0, len(target) + CACHED_BLOCK_SIZE, CACHED_BLOCK_SIZE)
+    for start, (first, last) in zip(starts, pairwise(indices.searchsorted(starts)), strict=False):
+        if source is not target:
+            target[start : start + CACHED_BLOCK_SIZE] = source[start : start + CACHED_BLOCK_SIZE]
+        target[indices[first:last]] += codes[first:last]
 
 
 def _add_codes(
@@ -213,7 +228,7 @@ def _decode_sparse_codes(
     if len(indices) and indices[-1] >= element_count:
         raise ChunkError(f"index {indices[-1]} is outside the chunk of {element_count} values")
     if not is_update.all():
-        indices, symbols = indices.compress(is_update), symbols.compress(is_update)
+        indices, symbols = indices[is_update], symbols[is_update]
 
     large_indices = np.flatnonzero((symbols & 2) != 0)
     if len(large_indices) != len(magnitudes):

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from functools import cached_property
 
 import numpy as np
+from numpy.typing import NDArray
 
 from mirelay.weights.chunk_codec import (
     MAX_DENSE_MAGNITUDE,
@@ -19,7 +20,7 @@ from mirelay.weights.chunk_codec import (
     round_scale,
 )
 from mirelay.weights.model_weights import FloatArray
-from mirelay.weights.parallel import ScratchArray
+from mirelay.weights.parallel import CACHED_BLOCK_SIZE, ScratchArray
 
 MAX_RESIDUAL = MAX_SCALE * MAX_SPARSE_MAGNITUDE
 # With fewer nonzero codes, the sparse layer alone is smaller and not much slower.
@@ -73,21 +74,29 @@ class Residual:
         return (is_packed and self._encode_packed(step)) or self._encode_sparse(step)
 
     def _encode_sparse(self, step: float) -> bytes:
-        magnitudes = self._compute_values()
-        np.abs(magnitudes, out=magnitudes)
-        # Non-negative floats compare like their bits, and those of NaN are above all others.
-        is_selected = _IS_SELECTED.get_view(len(magnitudes))
-        np.greater(magnitudes.view(np.int32), np.float32(step / 2).view(np.int32), out=is_selected)
-        indices = np.flatnonzero(is_selected)
-        magnitudes = magnitudes.take(indices)
+        indices, values = self._select_values(step / 2)
+        magnitudes = np.abs(values)
         step = max(step, self._compute_peak(magnitudes) / MAX_SPARSE_MAGNITUDE)
         is_kept = _dither_magnitudes(magnitudes) > np.float32(step / 2)
-        indices, in_steps = indices.compress(is_kept), magnitudes.compress(is_kept)
+        indices, values = indices[is_kept], values[is_kept]
+        in_steps = np.abs(values)
         in_steps /= np.float32(step)
         codes = np.rint(in_steps).clip(1, MAX_SPARSE_MAGNITUDE)
-        is_negative = self.current.take(indices) < self.published.take(indices)
         scale = step * _fit_scale(codes, in_steps)
-        return encode_layered_chunk(scale, None, indices, codes.astype(np.uint16), is_negative)
+        return encode_layered_chunk(scale, None, indices, codes.astype(np.uint16), values < 0)
+
+    @np.errstate(over="ignore", invalid="ignore")
+    def _select_values(self, threshold: float) -> tuple[NDArray[np.intp], FloatArray]:
+        """Return the indices and values of the residuals above `threshold`, and of each NaN."""
+        indices, selected = [], []
+        for start in range(0, len(self.current), CACHED_BLOCK_SIZE):
+            span = slice(start, start + CACHED_BLOCK_SIZE)
+            values = self.current[span] - self.published[span]
+            # Non-negative floats compare like their bits, and those of NaN are above all others.
+            is_selected = np.abs(values).view(np.int32) > np.float32(threshold).view(np.int32)
+            selected.append(values.take(offsets := is_selected.nonzero()[0]))
+            indices.append(offsets + start)
+        return np.concatenate(indices), np.concatenate(selected)
 
     def _encode_packed(self, step: float) -> bytes | None:
         """Use the sparse layer only for large codes. Return None if a code exceeds 16 bits."""

@@ -5,9 +5,14 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from mirelay.weights.chunk_codec import EMPTY_LAYERED_CHUNK, MAX_SPARSE_MAGNITUDE, MIN_SCALE, Chunk
+from mirelay.weights.chunk_codec import (
+    EMPTY_LAYERED_CHUNK,
+    MAX_SPARSE_MAGNITUDE,
+    MIN_SCALE,
+    Chunk,
+    map_chunks,
+)
 from mirelay.weights.model_weights import Array, FloatArray
-from mirelay.weights.parallel import map_in_threads
 from mirelay.weights.quantizer import MAX_RESIDUAL, Residual
 
 # The search accepts a size that is this far below the budget. Real updates have structure that
@@ -47,8 +52,8 @@ def _search_step(residuals: Sequence[Residual], byte_budget: int) -> list[bytes]
     minimum_byte_count = sum(residual.chunk.minimum_byte_count for residual in residuals)
 
     def encode_payloads(step: float) -> list[bytes]:
-        items = zip(residuals, (step * factors).tolist(), strict=True)
-        return map_in_threads(lambda item: item[0].encode_layered(item[1]), items, element_count)
+        steps, chunks = (step * factors).tolist(), [residual.chunk for residual in residuals]
+        return map_chunks(lambda index: residuals[index].encode_layered(steps[index]), chunks)
 
     tolerance = MAX_UNUSED_SHARE * byte_budget + MAX_UNUSED_BITS_PER_PARAMETER * element_count / 8
     if byte_budget <= tolerance:

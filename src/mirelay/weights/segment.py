@@ -13,11 +13,12 @@ from mirelay.weights.chunk_codec import (
     ChunkError,
     apply_chunk,
     list_chunks,
+    map_chunks,
     read_chunk_length,
+    rescale_chunk,
 )
 from mirelay.weights.manifest import Manifest, TensorRole, TensorSpec
 from mirelay.weights.model_weights import Array, Weights, get_little_endian_bytes
-from mirelay.weights.parallel import map_in_threads
 from mirelay.weights.quantizer import NonFiniteResidualError
 from mirelay.weights.rate_control import quantize_chunks
 from mirelay.weights.scaling import scale_buffers, scale_values
@@ -87,10 +88,7 @@ class SegmentEncoder:
                 f"byte_budget {byte_budget} is below the minimum of {minimum_size} bytes "
                 "for this manifest"
             )
-        buffers = []
-        for spec in manifest.get_specs(TensorRole.BUFFER):
-            _check_buffer(spec, current.buffers[spec.name])
-            buffers.append(get_little_endian_bytes(current.buffers[spec.name]))
+        buffers = _encode_buffers(current)
         try:
             payloads = quantize_chunks(
                 self._chunks,
@@ -100,7 +98,7 @@ class SegmentEncoder:
             )
         except NonFiniteResidualError as error:
             raise SegmentError(str(error)) from error
-        segment = b"".join([_HEADER.pack(*self._header), *buffers, *payloads])
+        segment = b"".join([_HEADER.pack(*self._header), buffers, *payloads])
         # Running the decoder makes `published` equal to every receiver's result by construction.
         source = self._published
         target = source if self._header.segment_index else source.allocate_child()
@@ -135,6 +133,15 @@ def encode_turn(
     encoder = SegmentEncoder(parent, parent_hash, turn_id)
     byte_budget = get_turn_byte_budget(parent.manifest, bits_per_parameter)
     return [encoder.encode_segment(trained, byte_budget)], encoder.published
+
+
+def rescale_segment(segment: bytes, factor: float, child: Weights) -> bytes:
+    """Multiply the delta of a turn's only segment by `factor`, and take the buffers of `child`."""
+    buffers = _encode_buffers(child)
+    data = memoryview(segment)[_HEADER.size + len(buffers) :]
+    payloads = _split_payloads(list_chunks(child.manifest), data)
+    rescaled = (rescale_chunk(payload, factor) for payload in payloads)
+    return b"".join([segment[: _HEADER.size], buffers, *rescaled])
 
 
 def apply_segments(
@@ -208,9 +215,16 @@ def _apply_segments(
         if is_scaled:
             scale_values(parent_values, result, scale_percent)
 
-    map_in_threads(apply_payloads, range(len(chunks)), len(target.parameters))
+    map_chunks(apply_payloads, chunks)
     if is_scaled:
         scale_buffers(parent_buffers, target.buffers, scale_percent)
+
+
+def _encode_buffers(weights: Weights) -> bytes:
+    specs = weights.manifest.get_specs(TensorRole.BUFFER)
+    for spec in specs:
+        _check_buffer(spec, weights.buffers[spec.name])
+    return b"".join(get_little_endian_bytes(weights.buffers[spec.name]) for spec in specs)
 
 
 def _apply_buffers(weights: Weights, segment: memoryview, header: _Header) -> memoryview:

@@ -1,7 +1,6 @@
 """One side of a tensor's metric: a symmetric positive definite matrix in low-rank form."""
 
-from dataclasses import dataclass
-from functools import cached_property
+from dataclasses import dataclass, field
 
 import torch
 from torch import Tensor
@@ -23,18 +22,17 @@ class Factor:
     values: Tensor
     tails: Tensor
     """The one eigenvalue of all other directions. Without `vectors`, it may be a diagonal."""
+    _basis: Tensor = field(init=False, repr=False)
 
-    @cached_property
-    def _basis(self) -> Tensor:
+    def __post_init__(self) -> None:
         # Rounded vectors are not orthonormal, which could make an inverse indefinite.
-        return orthonormalize_columns(self.vectors)
+        basis = orthonormalize_columns(self.vectors) if len(self.values) else self.vectors.float()
+        object.__setattr__(self, "_basis", basis)  # The first use can be in a slot.
 
-    def get_terms(self, power: float, device: torch.device) -> tuple[Tensor, Tensor, Tensor]:
-        """Return the terms of this factor's `power`: `tails * (I + basis gains basis')`."""
-        tails = self.tails.to(device)
-        if not len(self.values):
-            return tails**power, self.vectors.to(tails), self.values.to(device)
-        return tails**power, self._basis.to(device), (self.values.to(device) / tails) ** power - 1
+    def get_terms(self, power: float, device: torch.device) -> tuple[Tensor, Tensor]:
+        """This factor's `power` is `tails**power * (I + basis gains basis')`. Return those two."""
+        gains = (self.values / self.tails) ** power - 1 if len(self.values) else self.values
+        return self._basis.to(device), gains.to(device)
 
 
 def create_diagonal_factor(diagonal: Tensor) -> Factor:

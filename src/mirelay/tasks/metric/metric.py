@@ -1,7 +1,7 @@
 """A Kronecker-factored inner product on all trained parameters of a model."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -27,26 +27,35 @@ class TensorMetric(NamedTuple):
     scale: float = 1.0
 
     def multiply_tensor(self, tensor: Tensor, power: float) -> Tensor:
-        """For a negative `power` the terms cancel, which needs float32."""
-        matrix = tensor.reshape(get_matrix_shape(tensor.shape))
-        row_tails, row_basis, row_gains = self.rows.get_terms(power, tensor.device)
-        column_tails, column_basis, column_gains = self.columns.get_terms(power, tensor.device)
-        result: Tensor = matrix * (row_tails[:, None] * (column_tails * self.scale**-power))
+        """For a negative `power` the terms cancel, which needs float32.
+
+        The terms of both bases are one product, so only the result is as large as `tensor`.
+        """
+        matrix, factor = self._apply_tails(tensor, power)
+        row_basis, row_gains = self.rows.get_terms(power, tensor.device)
+        column_basis, column_gains = self.columns.get_terms(power, tensor.device)
+        lefts, rights = [], []
         if len(row_gains):
-            result += multiply_matrices(
-                row_basis * row_gains, multiply_matrices(row_basis.T, result)
-            )
+            lefts.append(row_basis * row_gains)
+            rights.append(multiply_matrices(row_basis.T, matrix))
         if len(column_gains):
-            projection = multiply_matrices(result, column_basis)
-            result += multiply_matrices(projection * column_gains, column_basis.T)
-        return result.reshape(tensor.shape)
+            projection = multiply_matrices(matrix, column_basis)
+            if lefts:
+                projection += multiply_matrices(
+                    lefts[0], multiply_matrices(rights[0], column_basis)
+                )
+            lefts.append(projection * column_gains)
+            rights.append(column_basis.T)
+        if not lefts:
+            return (factor * matrix).reshape(tensor.shape)
+        result = multiply_matrices(torch.cat(lefts, dim=1).mul_(factor), torch.cat(rights))
+        return result.add_(matrix, alpha=factor).reshape(tensor.shape)
 
     def compute_squared_norm(self, tensor: Tensor) -> float:
         """Sum the projections on both bases, which takes half the products of whitening."""
-        matrix = tensor.reshape(get_matrix_shape(tensor.shape))
-        row_tails, row_basis, row_gains = self.rows.get_terms(1, tensor.device)
-        column_tails, column_basis, column_gains = self.columns.get_terms(1, tensor.device)
-        matrix = matrix * (row_tails[:, None] * (column_tails / self.scale)).sqrt()
+        matrix, factor = self._apply_tails(tensor, 0.5)
+        row_basis, row_gains = self.rows.get_terms(1, tensor.device)
+        column_basis, column_gains = self.columns.get_terms(1, tensor.device)
 
         def measure_rows(rows: Tensor) -> Tensor:
             squares: Tensor = torch.linalg.vector_norm(rows, dim=1).square()
@@ -57,7 +66,17 @@ class TensorMetric(NamedTuple):
         total = measure_rows(matrix).sum()
         if len(row_gains):
             total += measure_rows(multiply_matrices(row_basis.T, matrix)) @ row_gains
-        return float(total.clamp(min=0))
+        return factor**2 * float(total.clamp(min=0))
+
+    def _apply_tails(self, tensor: Tensor, power: float) -> tuple[Tensor, float]:
+        """Return a matrix and its factor. Only diagonal tails need a pass over `tensor`."""
+        matrix, factor = tensor.reshape(get_matrix_shape(tensor.shape)), self.scale**-power
+        for tails in (self.rows.tails[:, None], self.columns.tails):
+            if len(tails) == 1:
+                factor *= float(tails**power)
+            else:
+                matrix = matrix * tails.to(tensor.device) ** power
+        return matrix, factor
 
 
 _EUCLIDEAN_TENSOR_METRIC = TensorMetric()
@@ -85,12 +104,19 @@ class Metric:
         return result
 
     def compute_delta_norm(self, parent: Weights, child: Weights) -> float:
-        return self.compute_norm(from_dlpack(child.parameters) - from_dlpack(parent.parameters))
+        """The delta of one tensor at a time stays in the cache, and needs no new pages."""
+        start, end = from_dlpack(parent.parameters), from_dlpack(child.parameters)
+        return self._compute_norm(lambda span: end[span] - start[span])
 
     def compute_norm(self, vector: Tensor) -> float:
+        return self._compute_norm(lambda span: vector[span])
+
+    def _compute_norm(self, read_values: Callable[[slice], Tensor]) -> float:
         spans = self.manifest.parameter_slices
         squares = (
-            self.tensors[spec.name].compute_squared_norm(vector[spans[spec.name]].view(spec.shape))
+            self.tensors[spec.name].compute_squared_norm(
+                read_values(spans[spec.name]).view(spec.shape)
+            )
             for spec in self.manifest.get_specs(TensorRole.PARAMETER)
         )
         return math.sqrt(sum(squares))

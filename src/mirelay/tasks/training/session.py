@@ -39,7 +39,6 @@ _MAX_EARLY_UPDATE_COUNT = 16  # Each call of the optimizer iterates over all par
 # For a smaller model, time is scarcer than memory.
 _MIN_RECOMPUTING_PARAMETER_COUNT = 1 << 26
 
-_REMAINDER_DIVISOR = 4  # A split step leaves a quarter of its batch for its second part.
 _MIN_REMAINDER_COUNT = 2  # Batch statistics need two examples.
 
 # Past either limit within one step, the weights or most of the data cause the non-finite losses.
@@ -150,13 +149,13 @@ class TrainingSession:
         if self._is_saving_memory and self.step_count == 1:
             release_freed_memory()  # The new optimizer state has fragmented the heap.
 
-    def run_partial_step(self) -> None:
-        """Accumulate the gradient of most of the next batch, so that the next `run_step` is short.
+    def run_partial_step(self, remaining_share: float) -> None:
+        """Accumulate the next batch's gradient, but leave `remaining_share` of it to `run_step`.
 
         It needs a `PreconditionedOptimizer`, and does not change the result of that step.
         """
         count = self._count_batch_examples()
-        remaining_count = max(count // _REMAINDER_DIVISOR, _MIN_REMAINDER_COUNT)
+        remaining_count = max(int(remaining_share * count), _MIN_REMAINDER_COUNT)
         if self._remainder is None and count >= 2 * remaining_count:
             share = remaining_count / count
             self._train_examples(count - remaining_count, 1 - share, is_partial=True)
@@ -172,22 +171,24 @@ class TrainingSession:
             check_manifest(version, weights.manifest)
         rebase_model(self._model, old, new, alpha)
 
-    def get_live_weights(self) -> Weights:
+    def get_live_weights(self, *, checks_frozen_parameters: bool = True) -> Weights:
         """Return the weights without a copy. They are valid until the next step or rebase."""
         weights = self._apply_pending_gradients()
         refresh_weights(self._model, weights)
-        if self._checks_frozen_parameters:
-            check_frozen_parameters(self._model, weights)
+        if checks_frozen_parameters:
+            self.check_frozen_parameters()
         return weights
 
     def take_snapshot(self) -> Weights:
         """Return a copy that another thread may use while training continues."""
-        weights = self._apply_pending_gradients()
-        snapshot = weights.allocate_child()
+        snapshot = self._apply_pending_gradients().allocate_child()
         refresh_weights(self._model, snapshot)
-        if self._checks_frozen_parameters:
-            check_frozen_parameters(self._model, snapshot)
+        self.check_frozen_parameters()
         return snapshot
+
+    def check_frozen_parameters(self) -> None:
+        if self._checks_frozen_parameters:
+            check_frozen_parameters(self._model, self._get_state()[0])
 
     def close(self) -> None:
         """Free the optimizer state. Weights that the session has returned stay valid."""
