@@ -10,6 +10,7 @@ from mirelay.operator.recovery.replacement import replace_validator
 from mirelay.operator.secret_data import rotation as rotation_module
 from mirelay.operator.secret_data import secret_check
 from mirelay.operator.secret_data.rotation import rotate_secret_data
+from mirelay.operator.secret_data.used_examples import UsedExamples
 from mirelay.protocol.config_files import ConfigError
 from mirelay.storage.directories import create_temporary_directory
 from mirelay.tasks.registry import load_task
@@ -20,19 +21,19 @@ from tests.support.operator.rotation import network as network
 pytestmark = pytest.mark.slow
 
 
-async def rotate_rows(network, rows, name="new.npy"):
+async def rotate_rows(network, rows, name="new.npy", **options):
     (np.savez if name.endswith("z") else np.save)(path := network.directory / name, rows)
-    return await rotate_secret_data(network.directory / "network", path)
+    return await rotate_secret_data(network.directory / "network", path, **options)
 
 
-async def check_refusal(network, message, rows, name="new.npy"):
+async def check_refusal(network, message, rows, name="new.npy", **options):
     async def read_state():
         paths = {*network.validator_config.secret_data.parent.iterdir()}
         return paths, (await network.client.get_status()).secret_data_hash
 
     expected_state = await read_state()
     with pytest.raises(ConfigError, match=message):
-        await rotate_rows(network, rows, name)
+        await rotate_rows(network, rows, name, **options)
     assert await read_state() == expected_state
 
 
@@ -153,3 +154,35 @@ async def test_repetition_deletes_the_secret_copy_of_a_killed_command(
 def test_temporary_directory_of_a_running_command_is_kept(tmp_path):
     with create_temporary_directory(tmp_path) as directory, create_temporary_directory(tmp_path):
         assert directory.is_dir()
+
+
+async def test_appended_examples_are_accepted_only_on_request(network, tmp_path):
+    first, added = np.load(tmp_path / "secret.npy"), create_rows(6000, seed=3)
+    second, third = np.concatenate([first, added[:5000]]), np.concatenate([added, first])
+    await check_refusal(network, "pass --append", second)
+    await check_refusal(network, "all current examples", added, is_extension=True)
+    rows = np.concatenate([second, np.load(tmp_path / "training.npy")[:500]])
+    await check_refusal(network, "in the dataset training_data", rows, is_extension=True)
+    for rows in (second, third, third):
+        rotation = await rotate_rows(network, rows, is_extension=True)
+        assert (await network.client.get_status()).secret_data_hash == rotation.secret_data_hash
+    await check_refusal(network, "all current examples", third[:-1], is_extension=True)
+
+    await rotate_rows(network, fresh := create_rows(1024, seed=4))  # After a leak.
+    await check_refusal(network, "already used", np.concatenate([fresh, third]), is_extension=True)
+
+
+async def test_lost_extensions_can_be_repeated_in_order(network, tmp_path, monkeypatch):
+    rows = np.concatenate([np.load(tmp_path / "secret.npy"), create_rows(200, seed=3)])
+
+    async def lose_entry(*arguments):
+        pass
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Operator, "rotate_secret", lose_entry)
+        await rotate_rows(network, rows[:-100], is_extension=True)
+    np.save(path := tmp_path / "later.npy", rows)
+    dataset = load_task("regression", {}, tmp_path / "task.py").load_dataset(path)
+    UsedExamples(network.operator.directory).save_record("later", dataset)
+    rotation = await rotate_rows(network, rows[:-100], is_extension=True)
+    assert (await network.client.get_status()).secret_data_hash == rotation.secret_data_hash

@@ -72,14 +72,25 @@ def reissue_keys(operator: Operator) -> Output:
 
 @click.command("rotate-secret")
 @click.argument("secret_data", type=click.Path(exists=True, path_type=Path))
+@click.option(
+    "--append",
+    "is_extension",
+    is_flag=True,
+    help="SECRET_DATA has the current examples and further ones. It is no remedy for a leak.",
+)
 @directory_option
 @exclusive_json_option
-def rotate_secret(secret_data: Path, directory: Path, as_json: bool) -> None:
+def rotate_secret(secret_data: Path, is_extension: bool, directory: Path, as_json: bool) -> None:
     """Switch the validators to the new secret dataset SECRET_DATA, without a restart."""
-    # Imported here, because it loads torch.
+    # Imported here, because they load torch and the tasks.
+    from mirelay.cli.indexing import index_with_progress
     from mirelay.operator.secret_data.rotation import rotate_secret_data
 
-    rotation = run_command(rotate_secret_data(directory, secret_data))
+    rotation = run_command(
+        rotate_secret_data(
+            directory, secret_data, is_extension=is_extension, report_data=index_with_progress
+        )
+    )
     lines = [
         f"The ledger commits to the secret dataset {rotation.secret_data_hash}.",
         *(f"Copied it to {path}" for path in rotation.copied_paths),

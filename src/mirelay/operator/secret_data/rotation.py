@@ -1,7 +1,12 @@
 """Replaces the secret dataset of a running network. Requires torch."""
 
 import glob
+import os
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any
+
+import msgspec
 
 from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.client.task_files import fetch_task
@@ -23,6 +28,10 @@ from mirelay.storage.directories import (
 )
 from mirelay.tasks.custom.pinning import load_pinned_task
 from mirelay.tasks.data.example_ids import count_shared_examples
+from mirelay.tasks.photos.decoding import SkipReason
+from mirelay.tasks.photos.exclusions import find_exclusion
+from mirelay.tasks.photos.options import PHOTO_OPTION_TYPES
+from mirelay.tasks.photos.scanning import scan_directory
 from mirelay.tasks.sequences.dataset import SequenceDataset
 from mirelay.tasks.task import Dataset, Task
 from mirelay.tasks.training.runner import ModelRunner
@@ -35,8 +44,18 @@ class Rotation(Message, frozen=True):
     copied_paths: tuple[str, ...]
 
 
-async def rotate_secret_data(directory: Path, secret_data: Path) -> Rotation:
-    """Copy the dataset to the validators in `directory`, then commit its hash. It is repeatable."""
+async def rotate_secret_data(
+    directory: Path,
+    secret_data: Path,
+    *,
+    is_extension: bool = False,
+    report_data: Callable[[str, dict[str, Any], Path], None] = lambda *arguments: None,
+) -> Rotation:
+    """Copy the dataset to the validators in `directory`, then commit its hash. It is repeatable.
+
+    With `is_extension`, it has the current examples too. `report_data` gets the task's name, its
+    options and `secret_data`.
+    """
     operator = Operator.load(directory)
     configured_paths = [
         load_config(config_path, ValidatorConfig).secret_data
@@ -57,6 +76,10 @@ async def rotate_secret_data(directory: Path, secret_data: Path) -> Rotation:
 
         def distribute_dataset() -> Rotation:
             task = load_pinned_task(specification, operator.find_task_file())
+            options = msgspec.json.decode(specification.options_json)
+            if specification.name in PHOTO_OPTION_TYPES and secret_data.is_dir():
+                _require_known_classes(secret_data, options.get("class_names", ()))
+            report_data(specification.name, options, secret_data)
             runner, source = (
                 ModelRunner(task),
                 stage_secret_file(task, secret_data, temporary_directory),
@@ -68,14 +91,21 @@ async def rotate_secret_data(directory: Path, secret_data: Path) -> Rotation:
                 dataset, secret_data_hash = load_secret_file(
                     runner, head, source, secret_data_hash or None, operator.directory
                 )
-            if secret_data_hash != status.secret_data_hash:
-                if specification.public_data is not None:
-                    _check_public_overlap(dataset, task.load_dataset(public_path))
-                _record_validator_files(used, task, configured_paths, secret_data_hash)
-                used.require_unused(dataset, secret_data_hash)
-                if isinstance(dataset, SequenceDataset):  # Its pack lacks the ids of 0.4.0.
-                    used.require_unused(task.load_dataset(secret_data), secret_data_hash)
-            used.save_record(secret_data_hash, dataset, is_pending=True)
+            # The ledger decides about a hash that it had before, since a restore can lose it.
+            if not used.is_confirmed(secret_data_hash):
+                included_names = set[str]()
+                if secret_data_hash != status.secret_data_hash:
+                    if specification.public_data is not None:
+                        _check_public_overlap(dataset, task.load_dataset(public_path))
+                    _record_validator_files(used, task, configured_paths, secret_data_hash)
+                    if is_extension:
+                        included_names = used.require_extension(dataset, status.secret_data_hash)
+                    used.require_unused(dataset, *included_names)
+                    if isinstance(dataset, SequenceDataset):  # Its pack lacks the ids of 0.4.0.
+                        used.require_unused(task.load_dataset(secret_data), *included_names)
+                used.save_record(
+                    secret_data_hash, dataset, is_pending=True, included_names=included_names
+                )
             paths = [get_rotated_path(path, secret_data_hash) for path in configured_paths]
             for path in paths:
                 _copy_dataset(source, path, operator.directory)
@@ -88,6 +118,19 @@ async def rotate_secret_data(directory: Path, secret_data: Path) -> Rotation:
             await operator.rotate_secret(rotation.secret_data_hash)
     used.confirm_record(rotation.secret_data_hash)
     return rotation
+
+
+def _require_known_classes(directory: Path, class_names: list[str]) -> None:
+    paths = [
+        directory / os.fsdecode(item.path)
+        for item in scan_directory(directory, class_names).skipped_paths
+        if item.reason is SkipReason.UNKNOWN_CLASS
+    ]
+    if names := [path.name for path in paths if path.is_dir() and not find_exclusion(path)]:
+        raise ConfigError(
+            f"{directory} has the subdirectories {names}, which are not in the network's "
+            "class_names. A network's classes cannot change: rename or remove them."
+        )
 
 
 def _copy_dataset(source: Path, path: Path, record_directory: Path) -> None:

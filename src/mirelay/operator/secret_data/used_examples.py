@@ -3,7 +3,7 @@
 import glob
 import io
 from collections import UserList
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 from zipfile import BadZipFile
@@ -45,8 +45,18 @@ class UsedExamples:
     def __init__(self, operator_directory: Path) -> None:
         self._directory = operator_directory / "used-examples"
 
-    def save_record(self, name: str, dataset: Dataset, *, is_pending: bool = False) -> None:
-        np.savez(buffer := io.BytesIO(), **_create_record(dataset))
+    def save_record(
+        self,
+        name: str,
+        dataset: Dataset,
+        *,
+        is_pending: bool = False,
+        included_names: Collection[str] = (),
+    ) -> None:
+        """`included_names` are the earlier datasets to which `dataset` appends examples."""
+        record = _create_record(dataset)
+        record["included_names"] = np.array(sorted(included_names), str)
+        np.savez(buffer := io.BytesIO(), **record)
         create_directory(self._directory)
         path = self._get_path(name, is_pending)
         write_file_atomically(path, buffer.getvalue(), mode=PRIVATE_FILE_MODE)
@@ -59,23 +69,37 @@ class UsedExamples:
             path.replace(self._get_path(name, False))
             fsync_directory(self._directory)
 
-    def require_unused(self, dataset: Dataset, secret_data_hash: str) -> None:
-        """The ledger decides about `secret_data_hash` itself, since a restore can lose it."""
+    def is_confirmed(self, name: str) -> bool:
+        return self._get_path(name, False).exists()
+
+    def require_extension(self, dataset: Dataset, current_name: str) -> set[str]:
+        """Return the names of the records that `dataset` may include, since it extends that one."""
+        if not self.is_confirmed(current_name):
+            return set()
+        record = _load_record(self._get_path(current_name, False))
+        current_count = int(record.get("example_count", 0))  # 0.5.0 did not record it.
+        fraction = _estimate_shared_fraction(dataset, _identify_examples(dataset), record)
+        # The estimate can be far too low for text, and for a sample of the examples.
+        if len(dataset) <= current_count or fraction * len(dataset) <= current_count / 2:
+            raise ConfigError(
+                f"With --append, the dataset must have all current examples and further ones. It "
+                f"has {len(dataset):,} examples, of which about {min(max(fraction, 0), 1):.0%} are "
+                "in the current dataset. Pass the current and the new examples together."
+            )
+        return {current_name, *map(str, record.get("included_names", ()))}
+
+    def require_unused(self, dataset: Dataset, *exempt_names: str) -> None:
         ids = _identify_examples(dataset)
-        paths = {*self._directory.glob("*.npz")} - {self._get_path(secret_data_hash, False)}
-        for path in sorted(paths):
-            try:
-                with np.load(path) as file:
-                    record = dict(file)
-            except (ValueError, EOFError, BadZipFile) as error:
-                raise ConfigError(
-                    f"Cannot read {path}: {error}. Restore it, or delete it to skip its check."
-                ) from error
-            if (fraction := _estimate_shared_fraction(dataset, ids, record)) > _MAX_SHARED_FRACTION:
+        for path in sorted(self._directory.glob("*.npz")):
+            if path.stem in exempt_names:
+                continue
+            fraction = _estimate_shared_fraction(dataset, ids, _load_record(path))
+            if fraction > _MAX_SHARED_FRACTION:
                 raise ConfigError(
                     f"About {min(fraction, 1):.0%} of the new dataset was already used in the "
                     f"dataset {path.stem}. Collect examples that the network has never used, and "
-                    "remove copied files and common headers from text."
+                    "remove copied files and common headers from text. To add examples to the "
+                    "current secret dataset, unless it has leaked, pass --append."
                 )
 
     def _get_path(self, name: str, is_pending: bool) -> Path:
@@ -96,9 +120,20 @@ def require_disjoint_datasets(training_data: Dataset, secret_data: Dataset) -> N
         )
 
 
+def _load_record(path: Path) -> dict[str, Any]:
+    try:
+        with np.load(path) as file:
+            return dict(file)
+    except (ValueError, EOFError, BadZipFile) as error:
+        raise ConfigError(
+            f"Cannot read {path}: {error}. Restore it, or delete it to skip its check."
+        ) from error
+
+
 def _create_record(dataset: Dataset) -> dict[str, Any]:
     ids = _identify_examples(dataset)
     arrays: dict[str, Any] = {"ids": ids, "sampled_fraction": len(ids) / len(dataset)}
+    arrays["example_count"] = len(dataset)
     if isinstance(dataset, AliasedDataset):
         arrays["ids"] = np.union1d(ids, dataset.get_example_aliases()[0])
     if isinstance(dataset, ComparableDataset):
