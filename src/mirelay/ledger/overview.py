@@ -101,6 +101,7 @@ def create_ledger_overview(state: LedgerState) -> LedgerOverview:
         recent_turns=tuple(turns[:_RECENT_TURN_COUNT]),
         rejected_turns=tuple(itertools.islice(rejected_turns, _REJECTED_TURN_COUNT)),
         evaluations=tuple(state.evaluations),
+        evaluation_breaks=tuple(state.evaluation_breaks),
         undone_turn_ids=tuple(sorted(undone_turn_ids)),
         omitted_turn_count=max(accepted_count - _ACCEPTED_TURN_COUNT, 0),
         refused_turns=tuple(turn for turn in turns if turn.refusal)[:_REJECTED_TURN_COUNT],

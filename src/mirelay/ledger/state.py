@@ -99,6 +99,8 @@ class LedgerState(Struct, kw_only=True):
     # Of versions in the lineage, oldest first. Their number is logarithmic in its length.
     evaluations: list[Evaluation] = field(default_factory=list)
     unevaluated_version: int | None = None
+    # The evaluations up to each of these versions may have another secret dataset than later ones.
+    evaluation_breaks: list[int] = field(default_factory=list)
     bias_refit: BiasRefit | None = None  # The newest, unless an undo or a revert has followed.
     receipts: Table[str, Receipt] = field(default_factory=Table)
 
@@ -385,6 +387,9 @@ class LedgerState(Struct, kw_only=True):
                 self._change_payout_hold(event.is_held)
             case events.SecretRotated():
                 self.secret_data_hashes.append(event.secret_data_hash)
+                self.evaluation_breaks += [item.version for item in self.evaluations[-1:]]
+                if self.unevaluated_version is not None:  # Its job can end on either dataset.
+                    self.evaluation_breaks.append(self.unevaluated_version)
             case events.EnrollmentChanged():
                 self.enrollment = event.enrollment
                 self.enrollment_revision += 1

@@ -14,6 +14,7 @@ class LedgerOverview(Message, frozen=True):
     undone_turn_ids: tuple[int, ...]  # Of the recent turns and those of `/v1/status`.
     omitted_turn_count: int = 0  # The accepted turns that `status.open_turns` lacks.
     refused_turns: tuple[Turn, ...] = ()  # Newest first.
+    evaluation_breaks: tuple[int, ...] = ()  # The secret dataset changes after these versions.
 
 
 class WaitEstimate(Message, frozen=True):

@@ -10,7 +10,7 @@ const METRICS = [
 ];
 
 // Horizontal coordinates are percentages, so the chart follows its container's width.
-function createCurve(points, { name, field, divisor, minRange, unit }) {
+function createCurve(points, breaks, { name, field, divisor, minRange, unit }) {
   const values = points.map((point) => point[field] / divisor);
   const minimum = Math.min(...values);
   const range = Math.max(Math.max(...values) - minimum, minRange);
@@ -28,26 +28,34 @@ function createCurve(points, { name, field, divisor, minRange, unit }) {
       createLabel(-8, y + 4, "end", `${Number(value.toPrecision(3))}${unit}`),
     ];
   });
-  const segments = values.slice(1).map((value, index) => {
-    const start = { x1: getX(index), y1: getY(values[index]) };
-    return createSvgElement("line", { class: "curve", ...start, x2: getX(index + 1), y2: getY(value) });
+  // Figures of two secret datasets are not comparable, so no line joins them.
+  const startsSeries = points.map(({ version }, index) => !index || breaks.some((item) => points[index - 1].version <= item && item < version));
+  const marks = values.flatMap((value, index) => {
+    const [x, y] = [getX(index), getY(value)];
+    const line = startsSeries[index] ? [] : createSvgElement("line", { class: "curve", x1: getX(index - 1), y1: getY(values[index - 1]), x2: x, y2: y });
+    const endsSeries = startsSeries[index + 1] ?? true;
+    return [line, endsSeries ? createSvgElement("circle", { cx: x, cy: y, r: 4 }) : []].flat();
   });
-  const summary = `${name} ${values[0]}${unit} at version ${first}, and ${values.at(-1)}${unit} at version ${last}`;
+  const describePoint = (index) => `${values.at(index)}${unit} at version ${points.at(index).version}`;
+  const start = startsSeries.lastIndexOf(true);
+  const summary = `${name} ${start < points.length - 1 ? `${describePoint(start)}, and ` : ""}${describePoint(-1)}`;
   return createSvgElement(
     "svg",
     { height: HEIGHT, role: "img", "aria-label": summary },
     ...grid.flat(),
     createLabel(0, HEIGHT - 4, "start", `version ${formatNumber(first)}`),
     createLabel("100%", HEIGHT - 4, "end", `version ${formatNumber(last)}`),
-    ...segments,
-    createSvgElement("circle", { cx: "100%", cy: getY(values.at(-1)), r: 4 }),
+    ...marks,
   );
 }
 
-export function createChart(evaluations) {
+export function createChart(evaluations, breaks) {
   const children = METRICS.flatMap((metric) => {
     const points = evaluations.filter((point) => point[metric.field] != null);
-    return points.length < 2 ? [] : [createNote(metric.name), createCurve(points, metric)];
+    return points.length < 2 ? [] : [createNote(metric.name), createCurve(points, breaks, metric)];
   });
+  if (children.length && breaks.some((item) => item < evaluations.at(-1).version)) {
+    children.push(createNote("A gap marks a change of the held-out examples. Figures across it are not comparable."));
+  }
   return children.length ? children : [createNote("The curve appears once two versions are evaluated.")];
 }

@@ -176,7 +176,7 @@ export function createHomePage(page, overview) {
     createSection("terms", ["What a turn earns and risks", "in credits"], createTerms(page, status, overview.wait)),
     createSection("join", ["How to join"], createJoinSteps(page, status, overview), "wide"),
     createSection("chain", ["Chain", "newest turn first"], panels.createChain(ledger, overview), "wide"),
-    createSection("quality", ["Quality", "of the exported model, on held-out examples"], createChart(ledger.evaluations)),
+    createSection("quality", ["Quality", "of the exported model, on held-out examples"], createChart(ledger.evaluations, ledger.evaluation_breaks ?? [])),
     createSection("members", ["Now training"], panels.createMembers(ledger, overview)),
     createSection("windows", ["Open challenge windows"], panels.createWindows(ledger, overview)),
     createSection("refusals", ["Refusals", "the deposit returns"], panels.createRefusals(ledger, overview)),
