@@ -21,13 +21,16 @@ replacement that never committed. But the operator wanted that key revoked too, 
 and its successor does not run. Otherwise the key would stop the ledger or the successor, so the command names the replica and says that its earlier keys are valid.
 
 **A successor that runs.** A discarded key would stop it, but its own does not. `replace` now stores the committed member beside its address, and `accept-restore` commits that again if exactly that generation answers, and a majority is healthy.
-A successor that does not run still gets a discarded key, because another copy of the directory may have revoked it too. A replacement by 0.4.0 has no such record, and is only named.
+A successor that does not run still gets a discarded key, because another copy of the directory may have revoked it too.
+
+**A successor without that record.** 0.4.0 stored none, nor does a `replace` that is interrupted after it has written the directory. `accept-restore` now asks the running replica for its `public_key`, a new field of its status.
+The revoked predecessor could claim any generation there, so a new client asks, and the key counts only if the certificate that answered has the issued generation.
 
 **What remains.** No rule can revoke a key before `accept-restore`. The restored replicas have exactly the disks and keys that they had before the revocation, when they had to admit it, and only the operator's directory knows better.
 Nor does another operator directory know a replacement that it did not make, and without a majority of the others, a discarded key would stop the ledger.
 
-**Untried.** For a successor that 0.4.0 made, `accept-restore` could ask the running replica for its public key, which needs a new field in its status. For an unfinished replacement, it could commit the member in the plan file.
-In both cases, the command now names the replica, and `network replace` revokes its keys.
+**Not built: committing the member in an unfinished replacement's plan.** If its directory was written, the case above covers it. Otherwise the plan looks the same whether its entry was committed and lost, or never
+committed, and committing it then ends a healthy replica, which was [F2100](F2100-abandoned-replacement-revokes-member.md). The command names that replica, and `network replace` revokes its keys.
 
 **Cost.** Both commands read the log once more. After `--keep-keys`, a validator whose replacement was lost is absent until it is replaced again.
 

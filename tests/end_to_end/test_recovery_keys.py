@@ -11,6 +11,7 @@ from mirelay.client.confirmed_reads import confirm_current_view
 from mirelay.client.network_client import NetworkClient
 from mirelay.operator.administration import Operator
 from mirelay.operator.configuration.layout import SIGNING_KEY_FILE
+from mirelay.operator.recovery import key_epochs
 from mirelay.operator.recovery.replacement import replace_replica
 from mirelay.protocol.commands import ActivateRules
 from mirelay.protocol.config_files import ConfigError, load_config
@@ -184,19 +185,30 @@ async def test_restore_without_new_keys_keeps_a_replica_revoked(
     assert load_key(directory / SIGNING_KEY_FILE).public_key not in keys
 
 
-async def test_restore_without_new_keys_commits_the_running_successor(start_network):
+@pytest.mark.parametrize("has_record", [True, False], ids=["recorded", "made by 0.4.0"])
+async def test_restore_without_new_keys_commits_the_running_successor(start_network, has_record):
     """F1713: a discarded key would stop it, and the restored ledger names its predecessor."""
     network = await start_network(3)
     await back_up_network(network)
     with reserve_replicas(1) as (address,):
         successor = await replace_running_replica(network, 2, "new", address)
         await restore_network(network)
+        if not has_record:
+            (network.operator.directory / "address-replica-2.json").unlink()
         for _ in range(2):
             await network.operator.accept_restore()
             async with network.operator.connect() as client:
                 assert successor in (await client.get_network()).members
         network.cluster.kill_node(Role.REPLICA, 0)  # The next commit needs the successor.
         await network.operator.set_paused(True)
+
+
+async def test_key_is_taken_only_from_a_certificate_of_the_issued_generation(start_network):
+    network = await start_network(1)
+    async with network.operator.connect() as client:
+        member = next(m for m in (await client.get_network()).members if m.role is Role.REPLICA)
+    assert await key_epochs._fetch_successor(network.invite, member, 0) == member
+    assert await key_epochs._fetch_successor(network.invite, member, 1) is None
 
 
 @pytest.mark.parametrize(

@@ -229,7 +229,7 @@ class Operator:
                 f"Before that, the acceptance was committed at ledger index {receipt.ledger_index}."
                 " Repeat the command to complete it."
             ):
-                await commit_reissued_keys(client, self.key, self.directory)
+                await commit_reissued_keys(client, self.invite, self.key, self.directory)
 
     def issue_voucher(
         self, amount: int, *, is_sponsored: bool = False, serial: str | None = None

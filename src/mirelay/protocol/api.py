@@ -154,6 +154,7 @@ class ReplicaStatus(Message, frozen=True):
     is_replacement_lost: bool = False  # Whether its ledger lacks its own generation.
     has_history_conflict: bool = False  # With a leader's log. `repair_error` has the remedies.
     internal_url: str | None = None  # Its own, which a restored ledger may lack.
+    public_key: str | None = None  # Likewise.
 
 
 class ValidatorStatus(Message, frozen=True):

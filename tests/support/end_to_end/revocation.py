@@ -17,8 +17,9 @@ from tests.support.waiting import TIMEOUT_S
 
 
 def forget_successors(network):
-    """Like a directory of 0.4.0, whose `accept-restore` leaves a running successor unnamed."""
-    for path in network.operator.directory.glob("address-replica-*.json"):
+    """Like another operator directory, whose `accept-restore` leaves a successor unnamed."""
+    directory = network.operator.directory
+    for path in (*directory.glob("address-replica-*.json"), directory / "issued-replicas.json"):
         path.unlink()
 
 

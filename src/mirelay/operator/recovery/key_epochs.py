@@ -28,6 +28,7 @@ from mirelay.operator.recovery.replaced_addresses import (
     apply_recorded_address,
     get_configured_address,
     load_successor,
+    update_running_peer,
 )
 from mirelay.protocol.commands import ReplaceMember
 from mirelay.protocol.config_files import ConfigError, load_config
@@ -87,7 +88,7 @@ def reissue_member_keys(
 
 
 async def commit_reissued_keys(
-    client: NetworkClient, operator_key: SigningKey, operator_directory: Path
+    client: NetworkClient, invite: Invite, operator_key: SigningKey, operator_directory: Path
 ) -> None:
     """Commit the keys under which the replicas run, and repeat the lost revocations.
 
@@ -127,13 +128,15 @@ async def commit_reissued_keys(
                 member.role,
                 member.index,
             )
-    successors += await _plan_replica_revocations(client, revived_replicas, operator_directory)
+    successors += await _plan_replica_revocations(
+        client, invite, revived_replicas, operator_directory
+    )
     for successor in successors:
         await client.submit_request(operator_key, ReplaceMember(successor))
 
 
 async def _plan_replica_revocations(
-    client: NetworkClient, members: list[Member], operator_directory: Path
+    client: NetworkClient, invite: Invite, members: list[Member], operator_directory: Path
 ) -> list[Member]:
     """Name each running successor again, and discard the other keys, unless the ledger stops."""
     if not members:
@@ -148,11 +151,14 @@ async def _plan_replica_revocations(
     successors = []
     for member in members:
         issued_generation = issued_generations[member.index]
-        successor = load_successor(operator_directory, member.index)
-        is_running = running[member.index] == issued_generation
-        if successor and successor.generation == issued_generation and is_running and not problems:
-            successors.append(successor)
-            continue
+        if running[member.index] == issued_generation and not problems:
+            successor = load_successor(operator_directory, member.index)
+            if successor is None or successor.generation != issued_generation:
+                invite = replace(invite, urls=client.urls)
+                successor = await _fetch_successor(invite, member, issued_generation)
+            if successor is not None:
+                successors.append(successor)
+                continue
         _logger.warning(
             "Replica %d needs `mirelay network replace` again. Its earlier keys are %s.",
             member.index,
@@ -161,6 +167,18 @@ async def _plan_replica_revocations(
         if member.index in revocable_ids:
             successors.append(_revoke_key(member, max(issued_generation, int(time.time())) + 1))
     return successors
+
+
+async def _fetch_successor(invite: Invite, member: Member, generation: int) -> Member | None:
+    """Ask the running replica for its key. A revoked one could claim `generation` in its status."""
+    async with NetworkClient(invite) as client:  # It knows only the certificate that answers.
+        (health,) = await fetch_replica_health(client, [member.index])
+        if client.generations[member.index] != generation:
+            return None
+    if health.status is None or health.status.public_key is None:
+        return None
+    member = update_running_peer(member, [health.status], invite.urls[member.index])
+    return replace(member, public_key=health.status.public_key)
 
 
 async def _is_deployed(client: NetworkClient, epoch: int) -> bool:

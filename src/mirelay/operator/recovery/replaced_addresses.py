@@ -1,6 +1,7 @@
 """Remembers where `network replace` has moved a replica, whose `replica-N/` it leaves unchanged."""
 
 import logging
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -11,6 +12,7 @@ from msgspec.structs import replace
 from mirelay.client.generation_file import GenerationFile
 from mirelay.operator.configuration.layout import CONFIG_FILE
 from mirelay.operator.configuration.specification import ReplicaSpecification
+from mirelay.protocol.api import ReplicaStatus
 from mirelay.protocol.config_files import ConfigError, load_config
 from mirelay.protocol.network import Member, Role
 from mirelay.protocol.node_config import Peer, ReplicaConfig
@@ -52,6 +54,21 @@ def load_successor(operator_directory: Path, index: int) -> Member | None:
     """Return the last successor of replica `index` that this directory has committed."""
     move = _load_move(operator_directory, index)
     return move.member if move else None
+
+
+def update_running_peer(member: Member, statuses: Iterable[ReplicaStatus], url: str) -> Member:
+    """A restore can have lost the replacement by which the replica runs, and answers at `url`."""
+    for status in statuses:
+        generation = status.replica_generations.get(status.replica_id, 0)
+        if (
+            status.replica_id == member.index
+            and status.internal_url
+            and generation > member.generation
+        ):
+            if urlsplit(url).hostname == urlsplit(status.internal_url).hostname:  # Not a proxy.
+                member = replace(member, url=url)
+            return replace(member, generation=generation, internal_url=status.internal_url)
+    return member
 
 
 def apply_recorded_address(operator_directory: Path, config: ReplicaConfig) -> ReplicaConfig:

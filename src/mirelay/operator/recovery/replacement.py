@@ -33,7 +33,7 @@ from mirelay.operator.recovery.remaining_majority import (
     POLL_INTERVAL_S,
     fetch_majority_problems,
 )
-from mirelay.operator.recovery.replaced_addresses import record_address
+from mirelay.operator.recovery.replaced_addresses import record_address, update_running_peer
 from mirelay.operator.recovery.replacement_plan import PlanFile, ReplacementError, ReplacementPlan
 from mirelay.operator.threads import run_cancellable_thread
 from mirelay.protocol.api import NetworkStatus, ReplicaStatus
@@ -107,7 +107,7 @@ class _Replacement:
         statuses: list[ReplicaStatus],
     ) -> None:
         self.replicas = tuple(
-            _update_running_peer(member, statuses, client.urls[member.index])
+            update_running_peer(member, statuses, client.urls[member.index])
             for member in members
             if member.role is Role.REPLICA
         )
@@ -280,21 +280,6 @@ async def _start_replacement(
                 output_directory,
                 statuses,
             )
-
-
-def _update_running_peer(member: Member, statuses: Iterable[ReplicaStatus], url: str) -> Member:
-    """A restore can have lost the replacement by which the replica runs, and answers at `url`."""
-    for status in statuses:
-        generation = status.replica_generations.get(status.replica_id, 0)
-        if (
-            status.replica_id == member.index
-            and status.internal_url
-            and generation > member.generation
-        ):
-            if urlsplit(url).hostname == urlsplit(status.internal_url).hostname:  # Not a proxy.
-                member = replace(member, url=url)
-            return replace(member, generation=generation, internal_url=status.internal_url)
-    return member
 
 
 async def _deliver_awaited_successor(

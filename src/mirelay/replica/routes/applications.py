@@ -49,7 +49,7 @@ def create_applications(
     """Return the applications of the public port and of the internal port."""
     forwarder = Forwarder(runtime, session, quotas)
     key = load_key(config.signing_key_file)
-    status_api = StatusApi(config, runtime, repair, checkpoint_manager)
+    status_api = StatusApi(config, runtime, repair, checkpoint_manager, key.public_key)
     read_api = ReadApi(runtime, files, key)
     dashboard_api = DashboardApi(runtime.core, status_api, session)
     presence_api = PresenceApi(runtime, quotas, forwarder, session, key)

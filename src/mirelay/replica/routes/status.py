@@ -33,7 +33,9 @@ class StatusApi:
         runtime: ReplicaRuntime,
         repair: BlobRepair,
         checkpoint_manager: CheckpointManager,
+        public_key: str,
     ) -> None:
+        self._public_key = public_key
         self._data_directory = config.data_directory
         self._certificate_expiry_s = get_expiry_s(config.certificate_file.read_bytes())
         self._runtime = runtime
@@ -120,6 +122,7 @@ class StatusApi:
             logged_keys=core.peers.list_logged_keys(),
             is_replacement_lost=core.is_serving and self._is_replacement_lost(),
             internal_url=core.peers.own_peer.internal_url,
+            public_key=self._public_key,
             has_history_conflict=conflict is not None,
             has_recent_leader=self._leadership.has_recent_leader,
             has_lost_entries=(loss := core.node.log_loss) is not None and not loss.is_accepted,
