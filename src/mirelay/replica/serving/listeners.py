@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import ipaddress
+import logging
 import resource
 import ssl
 import sys
@@ -36,6 +38,8 @@ _LINGERING_TIME_S = 2.0
 
 # aiohttp closes only the connections whose TLS handshake has ended.
 _closed_servers: weakref.WeakSet[web.Server] = weakref.WeakSet()
+
+_logger = logging.getLogger(__name__)
 
 RequestHandler = Callable[[web.BaseRequest], Awaitable[web.StreamResponse]]
 
@@ -144,8 +148,9 @@ async def serve_public_port(
         handler = server.request_handler
         # asyncio only resolves `host` and binds the sockets.
         binder = await asyncio.get_running_loop().create_server(
-            asyncio.Protocol, host, port, start_serving=False
+            asyncio.Protocol, _list_hosts(host), port, start_serving=False
         )
+        _warn_about_loopback(host, [item.getsockname()[0] for item in binder.sockets])
         admission = create_admission(server, context, table, hand_over_socket)
         with contextlib.closing(admission):
             with contextlib.closing(binder):
@@ -160,10 +165,32 @@ async def serve_internal_port(
 ) -> AsyncIterator[None]:
     async with _create_http_server(app) as server:
         listener = await asyncio.get_running_loop().create_server(
-            partial(_HttpProtocol, server), host, port, ssl=context
+            partial(_HttpProtocol, server), _list_hosts(host), port, ssl=context
         )
         with contextlib.closing(listener):
             yield
+
+
+def _list_hosts(host: str) -> list[str]:
+    """asyncio sets `IPV6_V6ONLY`, so the IPv6 wildcard needs a second socket for IPv4."""
+    with contextlib.suppress(ValueError):
+        if ipaddress.IPv6Address(host).is_unspecified:
+            return [host, "0.0.0.0"]
+    return [host]
+
+
+def _warn_about_loopback(host: str, addresses: list[str]) -> None:
+    """/etc/hosts of Debian and Ubuntu maps the machine's own name to 127.0.1.1."""
+    if host in addresses or host.lower().rstrip(".").rpartition(".")[2] == "localhost":
+        return
+    if loopback := [item for item in addresses if ipaddress.ip_address(item).is_loopback]:
+        _logger.warning(
+            "host=%r resolves to the loopback address %s here, which no other machine can reach. "
+            'Set host = "::" or "0.0.0.0" in the replica\'s configuration '
+            "(bind_host in network.toml).",
+            host,
+            loopback[0],
+        )
 
 
 @contextlib.asynccontextmanager
