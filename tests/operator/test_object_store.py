@@ -143,3 +143,17 @@ async def test_unanswered_request_is_repeated(requests, monkeypatch, operation):
         arguments = [b""] if operation == "upload_object" else []
         await getattr(ObjectStore("s3://models"), operation)("key", *arguments)
     assert len(methods) >= 2
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        *(("AWS_ENDPOINT", item) for item in ("127.0.0.1:9", "http://127.0.0.1:9 ", "http://")),
+        ("AWS_REGION", "US East"),
+        ("AWS_ACCESS_KEY_ID", "user\r"),
+    ],
+)
+async def test_invalid_variable_is_named(requests, monkeypatch, name, value):
+    monkeypatch.setenv(f"SECOND_{name}", value)
+    with pytest.raises(ValueError, match=f"SECOND_{name}"):
+        ObjectStore("s3://models", "SECOND_")

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import os
+import re
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -18,6 +19,9 @@ from mirelay.storage.files import create_directory, fsync_directory, fsync_file
 # The timeout covers a whole object. Some S3-compatible stores lack the bulk deletion.
 _DEFAULT_VARIABLES = {"AWS_TIMEOUT": "1h", "AWS_DISABLE_BULK_DELETE": "true"}
 _ENDPOINT_VARIABLES = ("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT")
+# obstore panics at its first request if a value does not fit into a URL or a header.
+_ENDPOINT = re.compile(r"https?://([\w.-]+|\[[\da-f:.]+\])(:\d{1,5})?(/[\w./~%-]*)?", re.I | re.A)
+_REGION, _HEADER_VALUE = re.compile(r"[\w-]*", re.A), re.compile(r"[ -~]*")
 _BLOCK_DEVICES = Path("/sys/dev/block")
 _SILENCE_TIMEOUT_S = 60.0
 _MIN_UPLOAD_BYTES_PER_S = 50_000
@@ -143,12 +147,23 @@ def _open_bucket(location: str, variable_prefix: str) -> tuple[S3Store, str | No
         if name.startswith(f"{variable_prefix}AWS_")
     }
     variables = _DEFAULT_VARIABLES | (prefixed or original)
+    for name, value in variables.items():
+        _check_variable(name, value, variable_prefix if prefixed else "")
     _replace_variables(original, variables)
     try:
         endpoint = next(filter(None, map(variables.get, _ENDPOINT_VARIABLES)), None)
         return S3Store.from_url(location), endpoint
     finally:
         _replace_variables(variables, original)
+
+
+def _check_variable(name: str, value: str, prefix: str) -> None:
+    if name in _ENDPOINT_VARIABLES and not _ENDPOINT.fullmatch(value):
+        raise ValueError(f"{prefix}{name} must be a URL such as https://HOST or http://HOST:PORT.")
+    if name.endswith("_REGION") and not _REGION.fullmatch(value):
+        raise ValueError(f"{prefix}{name}={value!r} must be a name such as us-east-1.")
+    if name.endswith(("_KEY_ID", "_TOKEN")) and not _HEADER_VALUE.fullmatch(value):
+        raise ValueError(f"{prefix}{name} has a line break or another invalid character.")
 
 
 def _replace_variables(previous: dict[str, str], variables: dict[str, str]) -> None:
