@@ -1,7 +1,10 @@
 """A cache that may be incomplete never replaces the hub's files (F1914)."""
 
+import json
+
 import pytest
 from huggingface_hub._tree_cache import TreeCacheEntry, write_tree_cache
+from huggingface_hub.utils import filter_repo_objects
 
 from mirelay.tasks.pretrained.sources import download_model
 from mirelay.tasks.task import TaskError
@@ -36,3 +39,21 @@ def test_read_only_cache_is_compared_with_the_hub(tmp_path, monkeypatch):
     names.append("chat_template.jinja")
     with pytest.raises(TaskError, match="may lack files"):
         download_model("owner/name")
+
+
+@pytest.mark.parametrize("weights_name", ["model.safetensors", "shard[1].safetensors"])
+def test_only_one_copy_of_the_weights_is_downloaded(tmp_path, monkeypatch, weights_name):
+    index = json.dumps({"weight_map": {"a": "shard[1].safetensors"}})
+    names = {weights_name, "shard[1].safetensors", "model.safetensors.index.json"}
+    names |= {"consolidated.safetensors", "original/model.safetensors", "model.fp16.safetensors"}
+
+    def download_snapshot(_, revision, allow_patterns):
+        for name in filter_repo_objects(names, allow_patterns=allow_patterns):
+            (tmp_path / name).parent.mkdir(exist_ok=True)
+            (tmp_path / name).write_text(index)
+        return tmp_path
+
+    monkeypatch.setattr("huggingface_hub.snapshot_download", download_snapshot)
+    monkeypatch.setattr("huggingface_hub.list_repo_files", lambda *_, **__: names)
+    directory = download_model("owner/name").directory
+    assert list(directory.rglob("*.safetensors")) == [tmp_path / weights_name]
