@@ -18,6 +18,7 @@ import pytest
 from mirelay.cli import sessions
 from mirelay.cli.sessions import Session
 from mirelay.client.network_client import NetworkClient
+from mirelay.contributor import moved_records
 from mirelay.contributor.key_backup import KeyBackupError, decode_backup, encode_backup
 from mirelay.contributor.moved_records import require_moved_decisions
 from mirelay.contributor.requirements import Limits
@@ -358,8 +359,14 @@ async def test_record_that_returns_during_a_turn_is_refused(network):
 
 
 @pytest.mark.slow
-@expect_failure("F1943: only the account's latest submission is compared")
-async def test_outdated_record_is_refused_after_a_turn_of_another_machine(tmp_path):
+@pytest.mark.parametrize(
+    "max_count",
+    [32, pytest.param(1, marks=expect_failure("F1943: the comparison of submissions has a limit"))],
+)
+async def test_outdated_record_is_refused_after_a_turn_of_another_machine(
+    tmp_path, monkeypatch, max_count
+):
+    monkeypatch.setattr(moved_records, "_MAX_FOREIGN_SUBMISSION_COUNT", max_count)
     async with run_network(tmp_path) as network:
         state, second = await network.create_account(), StateDirectory(tmp_path / "second")
         backup = StateDirectory(shutil.copytree(state.path, tmp_path / "backup"))

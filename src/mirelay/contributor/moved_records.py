@@ -16,6 +16,8 @@ from mirelay.protocol.entries import GENESIS_INDEX, LedgerEntry
 from mirelay.protocol.records import Turn
 from mirelay.protocol.signing import SignedMessage
 
+_MAX_FOREIGN_SUBMISSION_COUNT = 32  # Each costs a search of the ledger at each start.
+
 
 def describe_required_records(directory: StateDirectory) -> str:
     return (
@@ -46,33 +48,38 @@ async def require_current_record(
 
     It may lack that of another machine, which has other data, except after `key restore` and under
     `epsilon`, where an example would spend its budget again. `allows_other_machines` drops both
-    exceptions.
+    exceptions. The comparison then continues with the submission before it.
     """
     directory = device.directory
     is_restored = directory.restore_marker_path.exists()
     has_new_data = directory.new_data_marker_path.exists()
+    foreign_hashes: list[str] = []
     for turn_id in reversed(turn_ids):
         if (submission := (turn := await client.get_turn(turn_id)).submission) is None:
             continue
         if UsedExamples(directory).has_submission(submission.weights_hash):
             device.recorded_weights_hash = submission.weights_hash
-            return
+            break
         if not allows_other_machines and (
             is_restored
             or (not has_new_data and (await client.get_recipe(None)).epsilon is not None)
         ):
             origin = "on another machine or from a later state of this directory"
-        elif submission.weights_hash not in device.foreign_weights_hashes and device.is_own_nonce(
-            await _fetch_nonce(client, turn, submission.time_ms)
+        elif (
+            submission.weights_hash in device.foreign_weights_hashes
+            or len(foreign_hashes) == _MAX_FOREIGN_SUBMISSION_COUNT
         ):
+            break
+        elif device.is_own_nonce(await _fetch_nonce(client, turn, submission.time_ms)):
             origin = "from a later state or a copy of this directory"
         else:
-            device.foreign_weights_hashes.add(submission.weights_hash)
-            return
+            foreign_hashes.append(submission.weights_hash)
+            continue
         raise StateError(
             f"This account has submitted turn {turn_id} {origin}, and its examples are not "
             f"recorded here. {_describe_remedy(directory)}"
         )
+    device.foreign_weights_hashes.update(foreign_hashes)  # Later calls stop at the first of them.
 
 
 def require_retained_submission(device: Device) -> None:
