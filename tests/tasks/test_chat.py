@@ -38,7 +38,12 @@ EXPECTED = ("<s>[user]Hi<end>\n[assistant]Yes<end>", "Yes<end>")
         {"conversations": [{"from": "human", "value": "Hi"}, {"from": "GPT", "value": "Yes"}]},
         {"Prompt": "Hi", "completion": " Yes\r\n", "messages": None},
         {"prompt": MESSAGES[:1], "completion": MESSAGES[1:]},
-        {"instruction": "Hi", "input": "", "output": "Yes", "text": "A rendered copy"},
+        {
+            "instruction": "Hi",
+            "input": "",
+            "output": "Yes",
+            "text": "### Input: Hi ### Response: Yes",
+        },
         create_conversation([{"type": "text", "text": "Hi"}], "Yes", "An unanswered question"),
     ],
 )

@@ -56,7 +56,7 @@ def test_undesirable_reply_is_skipped_and_listed(task, tmp_path):  # noqa: F811
         {"prompt": "Hi", "completion": str(item), "label": item} for item in (False, True, 0)
     )
     texts, reasons = read_examples(task, write_records(tmp_path / "a.jsonl", *records))
-    assert len(texts) == 2
+    assert (len(texts), list(reasons)) == (1, ["a.jsonl:1", "a.jsonl:3"])
     assert "label is false" in reasons["a.jsonl:1"]
 
 

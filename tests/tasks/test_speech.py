@@ -45,7 +45,9 @@ def test_concatenated_recordings_may_differ_in_rate_and_channels(tmp_path):
 
 
 def test_resampling_removes_frequencies_that_would_alias(tmp_path):
-    samples = decode_audio(write_tone(tmp_path / "a.wav", frequency=12_000, rate=48_000))
+    samples = decode_audio(
+        write_tone(tmp_path / "a.wav", frequency=12_000, rate=48_000), is_checked=False
+    )
     assert np.abs(samples[50:-50]).max() < 50
 
 

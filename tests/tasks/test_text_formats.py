@@ -24,7 +24,8 @@ TEXTS = {
     4: f"PRIVATE_KEY=0x{'0a' * 16}\n{'0a' * 16}",
     5: "Password: Tr0ub4dor-3xample",
     6: "The password is tulipfield.",
-    7: "An essay.",
+    7: "[1.2.24, 9:00] Ann: Hi\n[1.2.24, 9:01] Bo: Hello",
+    8: "An essay.",
 }
 
 

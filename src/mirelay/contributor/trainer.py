@@ -163,8 +163,8 @@ class Trainer:
 
     def _iterate_earlier_datasets(self) -> Iterator[Dataset]:
         """An earlier release skipped less text, so it may have recorded other ids for the rest."""
-        # The built-in tasks' earlier formats differ only by whole files, which keeps the other ids.
-        for text_format in EARLIER_FORMATS[: 1 if has_example_stamps(self._task) else None]:
+        # The built-in tasks' formats before 0.4.0 differ only by whole files, which keeps the ids.
+        for text_format in EARLIER_FORMATS[: 2 if has_example_stamps(self._task) else None]:
             try:
                 with use_text_format(text_format):
                     dataset = self._read_dataset()

@@ -17,12 +17,13 @@ _ROLES = {
     **dict.fromkeys(("user", "human"), "user"),
     **dict.fromkeys(("assistant", "gpt", "model", "bot"), "assistant"),
 }
-_PROMPT_KEYS = ("instruction", "prompt", "question", "context", "input")
-_REPLY_KEYS = ("completion", "output", "response", "answer")
-_SYSTEM_KEYS = ("system", "system_prompt", "system_message")
+MESSAGES_KEYS = ("messages", "conversations", "conversation")
+PROMPT_KEYS = ("instruction", "prompt", "question", "context", "input")
+REPLY_KEYS = ("completion", "output", "response", "answer")
+SYSTEM_KEYS = ("system", "system_prompt", "system_message")
 _ROLES_BY_KEY = {
-    **dict.fromkeys(_SYSTEM_KEYS, "system"),
-    **dict.fromkeys(_REPLY_KEYS, "assistant"),
+    **dict.fromkeys(SYSTEM_KEYS, "system"),
+    **dict.fromkeys(REPLY_KEYS, "assistant"),
     **dict.fromkeys(("tool_calls", "function_call"), "tool"),
 }
 _MIN_SYSTEM_PROMPT_LENGTH = 32  # A shorter one has no fingerprint, and can be part of a word.
@@ -35,7 +36,7 @@ _JSON_ROLE = r'"(?:role|from)"\s*:\s*"(?:system|developer)"'
 _JSON_CONTENT = rf'"(?:content|value)"\s*:\s*{_JSON_STRING}'
 _JSON_SYSTEM_PROMPT = re.compile(
     rf"{_JSON_ROLE}\s*,\s*{_JSON_CONTENT}|{_JSON_CONTENT}\s*,\s*{_JSON_ROLE}"
-    rf'|"(?:{"|".join(_SYSTEM_KEYS)})"\s*:\s*{_JSON_STRING}'.encode(),
+    rf'|"(?:{"|".join(SYSTEM_KEYS)})"\s*:\s*{_JSON_STRING}'.encode(),
     re.IGNORECASE,
 )
 _END_TOKEN = re.compile(r"\s*(?:</s>|<\|\w+\|>)$")
@@ -58,7 +59,7 @@ def parse_conversation(record: Mapping[str, Any]) -> list[Message] | None:
         raise UnusableError("its weight is 0")
     if get_first_value(record, "tools", "functions"):
         raise UnusableError("uses tools, which are not supported")
-    items = get_first_value(record, "messages", "conversations", "conversation")
+    items = get_first_value(record, *MESSAGES_KEYS)
     if items is None and (items := _convert_prompt_record(record)) is None:
         return None
     if not isinstance(items, list):
@@ -66,7 +67,7 @@ def parse_conversation(record: Mapping[str, Any]) -> list[Message] | None:
     if is_current and str(record.get("label")).strip().lower() == "false":
         raise UnusableError("its label is false, which marks an undesirable reply")
     messages = list(map(_parse_message, items))
-    system = get_first_value(record, *_SYSTEM_KEYS[: None if is_current else 1])
+    system = get_first_value(record, *SYSTEM_KEYS[: None if is_current else 1])
     if system is not None and all(item.role != "system" for item in messages):
         messages.insert(0, Message("system", parse_content(system), False))
     messages = [item for item in messages if item.content or item.role != "system"]
@@ -180,8 +181,8 @@ def _is_exempt(fields: Mapping[str, Any]) -> bool:
 
 
 def _convert_prompt_record(record: Mapping[str, Any]) -> list[Any] | None:
-    prompts = {key: record[key] for key in _PROMPT_KEYS if key in record}
-    if not prompts or (reply := get_first_value(record, *_REPLY_KEYS)) is None:
+    prompts = {key: record[key] for key in PROMPT_KEYS if key in record}
+    if not prompts or (reply := get_first_value(record, *REPLY_KEYS)) is None:
         return None
     is_current = is_format_at_least(TextFormat.PROSE)
     history = _convert_history(record.get("history")) if is_current else []

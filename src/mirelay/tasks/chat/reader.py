@@ -12,6 +12,8 @@ from typing import Any
 import numpy as np
 
 from mirelay.tasks.chat.conversations import (
+    MESSAGES_KEYS,
+    REPLY_KEYS,
     Message,
     find_longest_reply,
     format_conversation,
@@ -21,6 +23,8 @@ from mirelay.tasks.chat.conversations import (
     remove_repeated_prompts,
     remove_system_prompts,
 )
+from mirelay.tasks.chat.records import parse_record
+from mirelay.tasks.chat.template_markers import find_template_marker
 from mirelay.tasks.data.selection import compute_content_id, get_active_review
 from mirelay.tasks.photos.decoding import SkipReason
 from mirelay.tasks.pretrained.extras import require_extras
@@ -44,6 +48,7 @@ from mirelay.tasks.text.edited_copies import (
 from mirelay.tasks.text.excluded_files import compute_file_fingerprints, read_excluded_text
 from mirelay.tasks.text.files import MAX_TEXT_BYTES
 from mirelay.tasks.text.formats import TextFormat, is_format_at_least, use_text_format
+from mirelay.tasks.text.messengers import MESSENGER_REASON, is_messenger_export
 from mirelay.tasks.text.personal_data import (
     PARAGRAPH_SKIP_REASON,
     PERSONAL_DATA,
@@ -59,10 +64,9 @@ _MAX_TOKENIZED_EXCLUSION_BYTES = 1 << 16
 # In characters: of a user's messages, and of all. A greeting and its reply are shorter.
 _MIN_IDENTIFYING_PROMPT_LENGTH, _MIN_IDENTIFYING_LENGTH = 32, 256
 _MAX_BRANCH_COUNT = 16  # An opening with more different next exchanges is a saved prompt.
-# A template splits a message at such a tag, as in `content.split('</think>')`, or tests for it.
-_TEMPLATE_TAG = re.compile(
-    r"""(?:split|with)\(\s*["'](</[\w|]+>)["']|["'](</[\w|]+>)["']\s+(?:not\s+)?in\b"""
-)
+_TABLE_HEADER = re.compile(r"(?:[\w \"':.-]{0,40}[,;\t|]){1,64}[\w \"'.-]{0,40}")
+_REPLY_COLUMNS = {*REPLY_KEYS, *MESSAGES_KEYS, "assistant", "chosen", "content", "message", "text"}
+_MAX_PREAMBLE_LINE_COUNT = 4
 
 
 class ChatReader(ExampleReader):
@@ -72,8 +76,7 @@ class ChatReader(ExampleReader):
         require_extras(["transformers"])
         super().__init__(options.processor_file)
         self._options = options
-        matches = _TEMPLATE_TAG.findall(read_chat_template(options.processor_file))
-        self._template_tags = sorted(set(map("".join, matches)))
+        self._template = read_chat_template(options.processor_file)
         self.first_conversations: list[list[Message]] = []
         # By the id of an excluded opening: the hashes of its different continuations.
         self._branches = defaultdict[bytes, set[bytes]](set)
@@ -114,6 +117,8 @@ class ChatReader(ExampleReader):
     def _add_file(self, path: Path, text: str) -> str:
         """Return the lines of JSON that cannot be parsed, such as a truncated record."""
         if not has_json_records(path, text):
+            if self._is_strict() and _is_table(text):
+                raise UnusableError("a CSV or TSV table; convert it to JSONL")
             self._add_text(parse_content(text))
             return ""
         invalid_numbers = set()
@@ -135,11 +140,11 @@ class ChatReader(ExampleReader):
 
     def _add_record(self, record: Any) -> None:
         try:
-            record = normalize_record(record)
-            if (messages := parse_conversation(record)) is not None:
-                self._add_conversation(messages, record)
-            elif "text" in record:
-                self._add_text(parse_content(record["text"]))
+            fields, messages = self._parse_record(record)
+            if messages is not None:
+                self._add_conversation(messages, normalize_record(record))
+            elif "text" in fields:
+                self._add_text(parse_content(fields["text"]))
             else:
                 raise UnusableError(
                     "has neither messages, conversations, prompt and completion, instruction and "
@@ -150,6 +155,19 @@ class ChatReader(ExampleReader):
                 # It can have usable copies.
                 self._store_fingerprints(list_record_texts(record), find_longest_reply(record))
             raise
+
+    def _parse_record(self, record: Any) -> tuple[dict[str, Any], list[Message] | None]:
+        try:
+            if is_format_at_least(TextFormat.STRICT):
+                return parse_record(record)
+        except UnusableError:
+            if self._is_strict():
+                raise
+        return (fields := normalize_record(record)), parse_conversation(fields)
+
+    def _require_no_messenger_export(self, text: str) -> None:
+        if self._is_strict() and is_messenger_export(text, self._get_location()[0]):
+            raise UnusableError(MESSENGER_REASON)
 
     def _add_conversation(self, messages: Sequence[Message], record: Mapping[str, Any]) -> None:
         dialogue = [item for item in messages if item.role != "system"]
@@ -165,20 +183,23 @@ class ChatReader(ExampleReader):
         system = [item.content for item in messages if item.role == "system"]
         if any(has_excluded_text("".join(p).encode()) for p in (contents[shared_count:], system)):
             raise UnusableError(SkipReason.REVIEWED)
-        self._check_text("\n".join(message.content for message in messages))
+        self._check_text(text := "\n".join(message.content for message in messages))
+        self._require_no_messenger_export(text)
         if any(has_personal_data(message.content) for message in messages):
             raise UnusableError(f"may contain {PERSONAL_DATA}")
-        for tag in self._template_tags if is_format_at_least(TextFormat.PROSE) else ():
-            if any(tag in message.content for message in messages):
-                raise UnusableError(f"contains {tag}, which the model's chat template rewrites")
+        if is_format_at_least(TextFormat.PROSE) and (
+            marker := find_template_marker(self._template, contents + system, self._is_strict())
+        ):
+            raise UnusableError(f"contains {marker!r}, which the chat template interprets")
         example, is_cut = self._encode_conversation(messages)
         if record.get("history") and self._has_excluded_exchange(messages):
             raise UnusableError(SkipReason.REVIEWED)
-        alias = None
-        with suppress(UnusableError), use_text_format(TextFormat.CREDENTIALS):
-            if (earlier := parse_conversation(record)) and earlier != messages:
-                alias, _ = self._encode_conversation(earlier)
-        if not self._add_example(example, alias):
+        aliases = []
+        for text_format in (TextFormat.CREDENTIALS, TextFormat.PROSE):
+            with suppress(UnusableError), use_text_format(text_format):
+                if (earlier := parse_conversation(record)) and earlier != messages:
+                    aliases.append(self._encode_conversation(earlier)[0])
+        if not self._add_example(example, aliases):
             raise UnusableError("a copy of another conversation")
         if len(self.first_conversations) < _MAX_KEPT_CONVERSATION_COUNT:
             # Many templates trim a message, but their models can still learn to indent a reply.
@@ -250,6 +271,7 @@ class ChatReader(ExampleReader):
         if has_excluded_text(text.encode()):
             raise UnusableError(SkipReason.REVIEWED)
         self._check_text(text)
+        self._require_no_messenger_export(text)
         usable_text = remove_personal_data(text)
         if usable_text != text and (review := get_active_review()).excluded_ids:
             with use_text_format(TextFormat.CREDENTIALS):  # An exclusion may have those ids.
@@ -283,3 +305,13 @@ def _count_identifying_messages(messages: Sequence[Message]) -> int | None:
         ):
             return count
     return None
+
+
+def _is_table(text: str) -> bool:
+    """Return whether `text` starts with the header of a CSV or TSV file of conversations."""
+    lines = text[:_JSON_START_BYTES].lower().strip().split("\n")[:_MAX_PREAMBLE_LINE_COUNT]
+    return any(
+        _REPLY_COLUMNS.intersection(cell.strip("\"' ") for cell in re.split(r"[,;\t|]", line))
+        for line in lines
+        if _TABLE_HEADER.fullmatch(line) and not line.startswith("|") and not line.endswith(".")
+    )

@@ -247,7 +247,7 @@ def _prepare_patterns(patterns: frozenset[bytes]) -> tuple[tuple[str, ...], list
     return endings, [f"*{item}".replace("*/./", "/") for item in endings]
 
 
-def _is_named(path: bytes, patterns: frozenset[bytes]) -> bool:
+def is_named(path: bytes, patterns: frozenset[bytes]) -> bool:
     """Return whether a pattern matches `path` itself without wildcards."""
     return f"/./{_normalize_path(path)}".endswith(_prepare_patterns(patterns)[0])
 
@@ -268,7 +268,7 @@ def _collect_allowed_terms(
         return None
     terms = find_private_terms(os.fsdecode(name), is_directory)
     is_class = is_directory and not parent and _normalize_path(name).startswith(CLASS_PREFIX)
-    if terms <= allowed_terms or is_class or _is_named(path, include_patterns):
+    if terms <= allowed_terms or is_class or is_named(path, include_patterns):
         return allowed_terms | terms
     return None
 

@@ -28,6 +28,7 @@ from mirelay.tasks.sequences.options import RECORD_SUFFIXES
 from mirelay.tasks.sequences.processor import load_tokenizer
 from mirelay.tasks.task import TaskError
 from mirelay.tasks.text.files import MAX_TEXT_BYTES
+from mirelay.tasks.text.formats import TextFormat, is_format_at_least
 from mirelay.tasks.text.secrets import has_secret
 
 _MAX_DATASET_BYTES = 1 << 30  # 9 hours of audio.
@@ -98,6 +99,10 @@ class ExampleReader(ABC):
             os.fsencode(path.name)
         ):
             self._skip_item(paths.pop(), reason)
+        elif self._is_strict() and not _has_readable_format(path, self.suffixes):
+            self._skip_item(
+                paths.pop(), f"not one of {', '.join(self.suffixes)}; convert it to one"
+            )
         self._read_files(paths)
 
     def read_contents(self, path: Path, stored_keys: frozenset[bytes] = frozenset()) -> Exclusion:
@@ -144,6 +149,10 @@ class ExampleReader(ABC):
     def _read_excluded_file(self, path: Path) -> None:
         self._read_files([path])
 
+    def _is_strict(self) -> bool:
+        """An excluded item is read as far as possible, because its copies can be usable."""
+        return self._stored_keys is None and is_format_at_least(TextFormat.STRICT)
+
     def _skip_item(self, path: Path, reason: str, line_number: int = 0) -> None:
         location = f"{path.relative_to(self._root)}" + (f":{line_number}" if line_number else "")
         self.skipped_items.append(SkippedPath(os.fsencode(location), reason))
@@ -186,14 +195,15 @@ class ExampleReader(ABC):
         ):
             raise UnusableError(SkipReason.REVIEWED)
 
-    def _add_example(self, example: Example, alias: Example | None = None) -> bool:
-        """Return False for a copy of another example. `alias` is the item in an earlier format."""
+    def _add_example(self, example: Example, aliases: Sequence[Example] = ()) -> bool:
+        """Return False for a copy of another example. `aliases` are it in earlier formats."""
         digest, review = example.compute_hash(), get_active_review()
         ids = {digest[:EXAMPLE_ID_BYTES]}
         if len(example.samples):  # The recording stays excluded with another transcript.
             ids.add(compute_content_id(b"samples", example.samples.tobytes()))
         self.content_ids[self._get_location()] |= ids
-        earlier_hashes = [alias.compute_hash(), *alias.iterate_prefix_hashes()] if alias else []
+        earlier_hashes = [alias.compute_hash() for alias in aliases]
+        earlier_hashes += [item for alias in aliases for item in alias.iterate_prefix_hashes()]
         if self._locations_by_id:
             for item in (digest, *example.iterate_prefix_hashes(), *earlier_hashes):
                 self._locations_by_id.get(item[:EXAMPLE_ID_BYTES], set()).add(self._get_location())
@@ -203,7 +213,7 @@ class ExampleReader(ABC):
         ):
             raise UnusableError(SkipReason.REVIEWED)
         stored = self.examples.setdefault(digest, new := FileExample(*example))
-        stored.aliases += tuple(earlier_hashes[:1])
+        stored.aliases += tuple(earlier_hashes[: len(aliases)])
         if stored is not new:
             return False
         self.locations[digest] = location = self._get_location()
@@ -241,6 +251,12 @@ def read_text(path: Path) -> str:
 
 def has_json_records(path: Path, text: str) -> bool:
     return path.suffix.lower() in RECORD_SUFFIXES or bool(re.match(r'\s*(\[\s*)?\{\s*"', text))
+
+
+def _has_readable_format(path: Path, suffixes: tuple[str, ...]) -> bool:
+    with suppress(OSError), path.open(encoding="utf-8-sig", errors="replace") as file:
+        return path.suffix.lower() in suffixes or has_json_records(path, file.read(4096))
+    return True  # The reader lists the error.
 
 
 def iterate_json_records(text: str) -> Iterator[tuple[int, Any]]:

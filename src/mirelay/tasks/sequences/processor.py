@@ -12,13 +12,9 @@ from mirelay.tasks.pretrained.errors import report_library_errors
 from mirelay.tasks.pretrained.extras import import_extra
 
 # The network chooses the file's content, so an export writes only these names.
-_FILE_NAMES = (
-    "tokenizer.json",
-    "tokenizer_config.json",
-    "chat_template.jinja",
-    "generation_config.json",
-    "processor_config.json",
-    "normalizer.json",
+_FILE_NAME = re.compile(
+    r"(tokenizer|tokenizer_config|generation_config|processor_config|normalizer)\.json"
+    r"|(chat_template|additional_chat_templates/[\w-]{1,64})\.jinja"
 )
 # The other generation settings change which token is selected, and the network applies none.
 _EXPORTED_SETTING = re.compile(
@@ -32,14 +28,20 @@ def write_processor(path: Path, *components: Any) -> None:
     with tempfile.TemporaryDirectory() as directory:
         for component in components:
             component.save_pretrained(directory)
-        paths = [Path(directory, name) for name in _FILE_NAMES]
-        files = {item.name: item.read_text("utf-8") for item in paths if item.exists()}
+        names = sorted(
+            item.relative_to(directory).as_posix() for item in Path(directory).rglob("*")
+        )
+        files = {
+            name: Path(directory, name).read_text("utf-8")
+            for name in filter(_FILE_NAME.fullmatch, names)
+        }
     path.write_bytes(msgspec.json.encode(files))
 
 
 def extract_processor(path: str, directory: Path) -> None:
     for name, text in _read_files(path).items():
-        if name in _FILE_NAMES:
+        if _FILE_NAME.fullmatch(name):
+            (directory / name).parent.mkdir(exist_ok=True)
             (directory / name).write_bytes(text.encode())
     settings = json.dumps(read_generation_settings(path), indent=2)
     (directory / "generation_config.json").write_text(settings)

@@ -6,6 +6,7 @@ import unicodedata
 from collections import defaultdict
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
@@ -25,7 +26,8 @@ from mirelay.tasks.sequences.recordings import (
     compute_recording_signature,
 )
 from mirelay.tasks.speech.audio import SAMPLE_RATE, decode_audio
-from mirelay.tasks.speech.tables import Segment, iterate_table_rows, parse_row
+from mirelay.tasks.speech.tables import iterate_table_rows, parse_row, require_whole_recording
+from mirelay.tasks.speech.transcripts import require_spoken_words
 from mirelay.tasks.task import TaskError
 from mirelay.tasks.text.formats import TextFormat, get_format_scope, is_format_at_least
 from mirelay.tasks.text.personal_data import PERSONAL_DATA, has_personal_data
@@ -42,7 +44,8 @@ class SpeechReader(ExampleReader):
         self._options = options
         self._transcripts: dict[Path, set[str]] = {}
         self._recordings_by_key = defaultdict[str, list[Path]](list)
-        self._segments = defaultdict[Path, list[Segment]](list)
+        self._rows = defaultdict[Path, list[Any]](list)
+        self._original_texts: dict[Path, str] = {}
         self._added_names: set[tuple[str, str]] = set()  # Paths without a suffix, with transcripts.
 
     def read_path(self, path: Path) -> None:
@@ -54,7 +57,7 @@ class SpeechReader(ExampleReader):
         """A recording's transcript may be anywhere, so it is no part of the result."""
         if path.suffix.lower() not in TRANSCRIPT_SUFFIXES:
             with suppress(UnusableError):
-                samples = decode_audio(path, self._options.max_seconds)
+                samples = decode_audio(path, self._options.max_seconds, is_checked=False)
                 return Exclusion(
                     b"",
                     frozenset([compute_content_id(b"samples", samples.tobytes())]),
@@ -91,9 +94,9 @@ class SpeechReader(ExampleReader):
             return
         for line_number, row in iterate_table_rows(path):
             with self._skip_if_unusable(path, line_number):
-                name, text, segment = parse_row(row)
+                name, text, _ = parse_row(row)
                 self._add_transcript(recording := self._find_recording(path.parent, name), text)
-                self._segments[recording].append(segment)
+                self._rows[recording].append(row)
 
     def _find_recording(self, directory: Path, name: str) -> Path:
         for directory_name in _AUDIO_DIRECTORY_NAMES:
@@ -109,6 +112,7 @@ class SpeechReader(ExampleReader):
         if not (words := unicodedata.normalize("NFC", text).split()):
             raise UnusableError("its transcript is empty")
         self._transcripts[recording].add(" ".join(words))
+        self._original_texts[recording] = text
 
     def _add_recording(self, path: Path, text: str) -> None:
         self._check_text(text)
@@ -127,12 +131,15 @@ class SpeechReader(ExampleReader):
             if len(_compare_recordings(excluded).find_copies(signature, LOOSE_DISTANCE)):
                 raise UnusableError(SkipReason.REVIEWED)
         name, duration_s = (_normalize_path(path.with_suffix("")), text), len(samples) / SAMPLE_RATE
+        if self._is_strict():
+            require_spoken_words(self._original_texts[path], path, duration_s)
+            for row in self._rows[path]:
+                require_whole_recording(row, duration_s)
         if is_format_at_least(TextFormat.PROSE):
             if name in self._added_names:
                 get_format_scope().has_skipped_text = True  # It may be the one that was used.
                 raise UnusableError("a copy of another recording, in another format")
-            segments = self._segments.get(path, ())
-            if not all(item.covers_recording(duration_s) for item in segments):
+            if not all(parse_row(row)[2].covers_recording(duration_s) for row in self._rows[path]):
                 raise UnusableError("its row transcribes only a part of it; save that as a file")
         self._added_names.add(name)
         if not self._add_example(Example(tokens, is_target, samples)):

@@ -17,12 +17,22 @@ from mirelay.tasks.sequences.examples import (
     normalize_record,
     read_text,
 )
+from mirelay.tasks.sequences.fields import find_mask, is_empty, require_known_fields
 from mirelay.tasks.text.formats import TextFormat, is_format_at_least
 
 _PATH_KEYS = ("file_name", "file name", "filename", "path", "audio_filepath", "audio", "file")
+_STRICT_PATH_KEYS = ("audio_file", "audio_path", "wav_filename", "wav_path", "wav")
 _TEXT_KEYS = ("transcription", "transcript", "sentence", "text")
 _START_KEYS = ("offset", "start", "start_time", "begin", "begin_time")
 _END_KEYS = ("end", "end_time", "stop")
+_DURATION_KEY = re.compile(r"(?:audio_)?duration(?:_(?:ms|s|secs?|seconds))?")
+_VOTE_KEYS = ("up_votes", "down_votes")
+_SPELLING_KEYS = ("normalized_text", "text_normalized", "text_original", "raw_transcription")
+_METADATA_WORDS = (
+    *("audio", "speaker", "name", "gender", "sex", "age", "accent", "accents", "dialect"),
+    *("segment", "emotion", "device", "rate", "samplerate", "sr", "samples", "frames", "channels"),
+    *("variant", "filesize", "format", "bytes"),
+)
 _TIME = re.compile(r"(?:\d+:){0,2}\d*\.?\d+")
 _MAX_PREAMBLE_LINE_COUNT = 16  # Spreadsheets put titles or `sep=;` above the header.
 _MIN_KEPT_LETTER_SHARE = 0.8
@@ -49,6 +59,14 @@ def iterate_table_rows(path: Path) -> Iterator[tuple[int, Any]]:
     if has_json_records(path, text := read_text(path)):
         yield from iterate_json_records(text)
         return
+    if path.name.lower().endswith(".trans.txt") and is_format_at_least(TextFormat.STRICT):
+        for line_number, line in enumerate(text.split("\n"), 1):  # LibriSpeech.
+            if line.strip():
+                yield (
+                    line_number,
+                    dict(zip(("file_name", "text"), line.split(None, 1), strict=False)),
+                )
+        return
     try:
         for line_number, row in _iterate_delimited_rows(text):
             if any(cell.strip() for cell in row.values()):
@@ -62,7 +80,9 @@ def parse_row(row: Any) -> tuple[str, str, Segment]:
     fields = normalize_record(row)
     if fields.get(_EXCESS_KEY):
         raise UnusableError("has more cells than the header; quote a transcript with delimiters")
-    name, text = get_first_value(fields, *_PATH_KEYS), get_first_value(fields, *_TEXT_KEYS)
+    name, text = get_first_value(fields, *_get_path_keys()), get_first_value(fields, *_TEXT_KEYS)
+    if isinstance(name, dict) and is_format_at_least(TextFormat.STRICT):
+        name = name.get("path")  # As Hugging Face's `to_json` writes it.
     if not (isinstance(name, str) and isinstance(text, str)):
         raise UnusableError("lacks file_name or transcription")
     start_s, end_s, duration_s = (
@@ -71,6 +91,55 @@ def parse_row(row: Any) -> tuple[str, str, Segment]:
     )
     duration_s = duration_s or (end_s - start_s if end_s > start_s else math.inf)
     return name.strip(), text, Segment(start_s, duration_s)
+
+
+def require_whole_recording(row: Any, recording_s: float) -> None:
+    """Refuse a row of `parse_row` unless it is certain to transcribe exactly `recording_s`."""
+    fields = {key: value for key, value in normalize_record(row).items() if not is_empty(value)}
+    duration_keys = list(filter(_DURATION_KEY.fullmatch, fields))
+    known_keys = (*_get_path_keys(), *_TEXT_KEYS, *_SPELLING_KEYS, *_VOTE_KEYS, *duration_keys)
+    require_known_fields(row, (*known_keys, *_START_KEYS, *_END_KEYS), _METADATA_WORDS)
+    if isinstance(audio := fields.get("audio"), dict):
+        require_known_fields(audio, ("path", "bytes", "array"), _METADATA_WORDS)
+    if name := find_mask(fields):
+        raise UnusableError(f"its field {name!r} exempts it from training")
+    up_votes, down_votes = (_parse_time(fields.get(key)) for key in _VOTE_KEYS)
+    if down_votes >= max(up_votes, 1):
+        raise UnusableError("its transcript has at least as many down_votes as up_votes")
+    starts, ends, durations = (
+        [
+            _parse_listed_time(fields[key])
+            for key in keys
+            if fields.get(key, "-1") not in ("-1", "-1.0")
+        ]
+        for keys in (_START_KEYS, _END_KEYS, duration_keys)
+    )
+    start_s = max(starts, default=0.0)
+
+    def is_whole(length: float, tolerance_s: float) -> bool:
+        """No table names its unit. A clip from a longer recording must be in seconds."""
+        return abs(recording_s - length) <= tolerance_s or (
+            not start_s and abs(recording_s - length / 1000) <= _MAX_UNLISTED_S
+        )
+
+    checks = [is_whole(end - start_s, _MAX_UNLISTED_S) for end in ends if end or start_s] + [
+        is_whole(item, 1.0 if item.is_integer() and not start_s else _MAX_UNLISTED_S)
+        for item in filter(None, durations)
+    ]
+    if not all(checks or [start_s <= _MAX_UNLISTED_S]):
+        raise UnusableError(
+            "its row's times cover only a part of it, or more; save each segment as a file"
+        )
+
+
+def _get_path_keys() -> tuple[str, ...]:
+    return _PATH_KEYS + (_STRICT_PATH_KEYS if is_format_at_least(TextFormat.STRICT) else ())
+
+
+def _parse_listed_time(value: Any) -> float:
+    if not _TIME.fullmatch(str(value).strip().replace(",", ".")):
+        raise UnusableError("its row has a time that is neither a number nor HH:MM:SS")
+    return _parse_time(value)
 
 
 def _parse_time(value: Any) -> float:
@@ -84,7 +153,7 @@ def _iterate_delimited_rows(text: str) -> Iterator[tuple[int, dict[str, str]]]:
     for index, line in enumerate(text.split("\n")[:_MAX_PREAMBLE_LINE_COUNT]):
         for delimiter in ",;\t|":
             header = [cell.strip(' "').strip().lower() for cell in line.split(delimiter)]
-            if set(header) & set(_PATH_KEYS) and set(header) & set(_TEXT_KEYS):
+            if set(header) & set(_get_path_keys()) and set(header) & set(_TEXT_KEYS):
                 body = "\n" * (index + 1) + f"{text}\n".split("\n", index + 1)[-1]
                 return _iterate_csv_rows(body, delimiter, header)
     if "|" in text.lstrip().partition("\n")[0]:

@@ -11,6 +11,7 @@ from mirelay.tasks.photos.decoding import SkipReason
 from mirelay.tasks.photos.scanning import Scan, SkippedPath, scan_directory
 from mirelay.tasks.text.edited_copies import has_excluded_text
 from mirelay.tasks.text.formats import TextFormat, is_format_at_least
+from mirelay.tasks.text.messengers import MESSENGER_REASON, is_messenger_export
 from mirelay.tasks.text.passages import DUPLICATE_REASON, PassageComparison
 from mirelay.tasks.text.personal_data import PARAGRAPH_SKIP_REASON, remove_personal_data
 from mirelay.tasks.text.secrets import has_encoded_secret
@@ -65,7 +66,7 @@ def _find_duplicates(contents: Mapping[bytes, bytes]) -> list[bytes]:
     return [paths[index] for index in np.unique(np.arange(len(paths)).repeat(counts)[is_duplicate])]
 
 
-def _find_exclusion(directory: Path, name: bytes) -> SkipReason | None:
+def _find_exclusion(directory: Path, name: bytes) -> str | None:
     if (path := directory / os.fsdecode(name)).suffix.lower() not in TEXT_SUFFIXES:
         return SkipReason.NOT_TEXT
     try:
@@ -76,4 +77,8 @@ def _find_exclusion(directory: Path, name: bytes) -> SkipReason | None:
         return SkipReason.UNREADABLE
     if has_excluded_text(content):
         return SkipReason.REVIEWED
+    if is_format_at_least(TextFormat.STRICT) and is_messenger_export(
+        content.decode("utf-8-sig", "replace"), name
+    ):
+        return MESSENGER_REASON
     return SkipReason.SECRET if has_encoded_secret(content) else None

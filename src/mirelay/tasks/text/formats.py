@@ -13,14 +13,15 @@ from enum import IntEnum
 
 
 class TextFormat(IntEnum):
-    """Each format also skips what the earlier ones skip."""
+    """Each format also skips the private text that the earlier ones skip."""
 
     UNFILTERED = 1  # It also reads files that are marked as hidden.
     ARMORED_KEYS = 2  # Release 0.2.0.
     UNARMORED_KEYS = 3
     WRAPPED_KEYS = 4  # Release 0.3.0.
     CREDENTIALS = 5  # Release 0.4.0, the first with `chat` and `speech`.
-    PROSE = 6
+    PROSE = 6  # Release 0.5.0.
+    STRICT = 7
 
 
 CURRENT_FORMAT = max(TextFormat)

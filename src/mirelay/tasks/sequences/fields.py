@@ -1,0 +1,114 @@
+"""Decides whether a reader may ignore a field of a record (journal/fail-closed-readers.md)."""
+
+import functools
+import re
+from collections.abc import Collection, Mapping
+from typing import Any
+
+from mirelay.tasks.sequences.examples import UnusableError
+
+# The name of a harmless field ends with one of these words.
+_METADATA_WORD = re.compile(
+    r"ids?|u?uid|guid|key|idx|index|no|num|number|row|line|hash|sha\d*|md5|checksum"
+    r"|source|origin|dataset|corpus|subset|split|dump|version|ur[il]|link|licen[cs]e"
+    r"|time|timestamp|ts|date|datetime|at|created|updated|modified|published|year|timezone"
+    r"|language|lang|locale|country|region|category|topic|subject|domain|task|tag|title|difficulty"
+    r"|author|annotator|model|generator|provider|count|len|length|size|tokens|usage|latency"
+    r"|temperature|seed"
+)
+_METADATA_NAME = re.compile(
+    r"file_?(path|name)|source_file|(dataset|source|model|task|author)_(name|type)|created_(by|utc)"
+    r"|language_score|top_p|(latency|timestamp)_ms|unnamed_0|index_level_0|(page|repo)_url"
+)
+_LIST_WORDS = frozenset(("tags", "keywords", "topics", "categories", "sources", "languages"))
+_CONTAINER_WORDS = frozenset(("metadata", "meta"))
+# With one of these, a field such as `image_id` or `start_time` refers to something that is missing.
+_REFERENCE_WORD = re.compile(
+    r"(image|img|photo|video|audio|media|attachment|pdf|table|db|context|passage|tool|function"
+    r"|choice|option|parent|previous|reply|target|answer|label|correct|best|chosen|rejected|mask"
+    r"|loss|train|reward|start|begin|end|stop|offset|from|to)s?|documents"
+)
+_WORD = re.compile(r"[A-Z]+(?![a-z])\d*|[^\W_][^\W_A-Z]*")
+_PROSE = re.compile(r"\S+(?:\s+\S+){2,}[.?!]$|\S+(?:\s+\S+){11}|[\u3002\uff01\uff1f]")
+_EMPTY_TEXTS = ("", "[]", "{}", "null")
+_TRUE = re.compile(r"true|\+?1([.,]0*)?")
+_FALSE = re.compile(r"false|[+-]?(0+[.,]?0*|\.0+)(e[+-]?\d+)?")
+# The fields of other trainers, with the value under which a reply is trained.
+_TRAINED_VALUES = {
+    **dict.fromkeys(
+        ("weight", "train", "training", "loss", "loss_scale", "label", "kto_tag"), True
+    ),
+    **dict.fromkeys(("masked", "mask"), False),
+}
+
+
+def is_empty(value: Any) -> bool:
+    return value.strip() in _EMPTY_TEXTS if isinstance(value, str) else value in (None, [], {})
+
+
+def find_mask(fields: Mapping[str, Any]) -> str | None:
+    """Return the name of a field that exempts its message or record from training."""
+    mask_name = None
+    for name, is_trained in _TRAINED_VALUES.items():
+        if not is_empty(fields.get(name)):
+            text = str(fields[name]).strip().lower()
+            if not (_TRUE.fullmatch(text) or _FALSE.fullmatch(text)):
+                raise UnusableError(f"its field {name!r} is neither true nor false, nor 1 nor 0")
+            if bool(_TRUE.fullmatch(text)) != is_trained:
+                mask_name = name
+    return mask_name
+
+
+def require_known_fields(
+    record: Mapping[str, Any], known_names: Collection[str], other_words: Collection[str] = ()
+) -> None:
+    """Require that each field is empty, metadata, for `find_mask`, or one of `known_names`.
+
+    `record` has its original keys. `other_words` extend `_METADATA_WORD`.
+    """
+    seen_names = set()
+    for key, value in record.items():
+        if is_empty(value):
+            continue
+        if (name := key.strip().lower()) in seen_names:
+            raise UnusableError(f"has the field {name[:40]!r} twice")
+        seen_names.add(name)
+        if not (
+            name in known_names or name in _TRAINED_VALUES or _is_metadata(key, value, other_words)
+        ):
+            raise UnusableError(
+                f"has the field {name[:40]!r}, which may change its meaning; if it does not, "
+                "remove it, or rename it to end with '_metadata'"
+            )
+
+
+@functools.lru_cache(maxsize=1024)
+def split_field_name(key: str) -> tuple[str, ...]:
+    return tuple(word.lower() for word in _WORD.findall(key))
+
+
+def _is_metadata(key: str, value: Any, other_words: Collection[str]) -> bool:
+    *modifiers, word = words = split_field_name(key) or ("index",)  # As pandas writes it.
+    if word in _CONTAINER_WORDS:
+        inner = value if isinstance(value, Mapping) else {}
+        names = {name.lower(): item for name, item in inner.items() if not is_empty(item)}
+        return not (any(map(_REFERENCE_WORD.fullmatch, names)) or find_mask(names))
+    if any(_REFERENCE_WORD.fullmatch(item) and item not in other_words for item in modifiers):
+        return False
+    is_named = bool(_METADATA_NAME.fullmatch("_".join(words)))
+    if word in ("url", "uri", "link") and not all(map(_METADATA_WORD.fullmatch, modifiers)):
+        return is_named
+    if isinstance(value, Mapping):
+        return word == "usage" or (
+            word in ("source", "author", "model")
+            and all(
+                name == "name" or (isinstance(item, str) and _is_metadata(name, item, other_words))
+                for name, item in value.items()
+            )
+        )
+    is_listed = is_named or bool(_METADATA_WORD.fullmatch(word)) or word in other_words
+    # A field such as `source` can also hold the text to translate or summarize.
+    return (word in _LIST_WORDS or (is_listed and not isinstance(value, list))) and all(
+        isinstance(item, str) and (word in ("title", "topic") or not _PROSE.search(item[:200]))
+        for item in (value if isinstance(value, list) else [value])
+    )

@@ -1,0 +1,49 @@
+"""Checks that the mean of a recording's channels is audible and undistorted."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from mirelay.tasks.sequences.examples import UnusableError
+
+_WINDOW_LENGTH = 320  # 20 ms.
+_MIN_LEVEL, _MIN_AUDIBLE_COUNT = 0.001, 4  # -60 dBFS. A click is shorter.
+_CLIPPED_LEVEL, _MAX_CLIPPED_SHARE = 1.2, 0.01  # Lossy codecs overshoot a little.
+# Spaced microphones cancel single vowels, so cancellation is measured over half a second.
+_CANCELLATION_WINDOW_COUNT, _MIN_KEPT_POWER, _MAX_CANCELLED_SHARE = 25, 0.25, 0.1
+_MIN_ZERO_FILL_LENGTH, _MAX_FINAL_POWER = 4000, 0.01
+
+
+def measure_channel_power(channels: NDArray[np.float32]) -> NDArray[np.float32]:
+    """Return for each sample the power that the mean of uncorrelated `channels` would have."""
+    centered = channels - channels.mean(axis=1, keepdims=True)
+    return np.asarray(np.square(centered).sum(axis=0) / len(channels) ** 2)
+
+
+def require_audible_samples(samples: NDArray[np.float32], powers: NDArray[np.float32]) -> None:
+    """`powers` is from `measure_channel_power`."""
+    if (
+        not np.isfinite(samples).all()
+        or np.mean(abs(samples) > _CLIPPED_LEVEL) > _MAX_CLIPPED_SHARE
+    ):
+        raise UnusableError("its samples are invalid or exceed full scale; normalize it")
+    actual = _split_windows(samples).var(axis=1)
+    starts = np.arange(0, len(actual), _CANCELLATION_WINDOW_COUNT)
+    expected = np.add.reduceat(_split_windows(powers).mean(axis=1), starts)
+    is_cancelled = np.add.reduceat(actual, starts) < _MIN_KEPT_POWER * expected
+    if expected[is_cancelled].sum() > _MAX_CANCELLED_SHARE * expected.sum():
+        raise UnusableError("its channels cancel each other; save one of them as mono")
+    if np.count_nonzero(actual > _MIN_LEVEL**2) < _MIN_AUDIBLE_COUNT:
+        raise UnusableError("has no audio, or is almost silent")
+
+
+def has_zero_filled_end(samples: NDArray[np.float32]) -> bool:
+    """Speech fades before a silence. An interrupted copy to a preallocated file does not."""
+    if not 0 < len(sound := np.trim_zeros(samples, "b")) <= len(samples) - _MIN_ZERO_FILL_LENGTH:
+        return False
+    return bool(
+        sound[-_WINDOW_LENGTH:].var() > _MAX_FINAL_POWER * _split_windows(sound).var(1).max()
+    )
+
+
+def _split_windows(values: NDArray[np.float32]) -> NDArray[np.float32]:
+    return np.pad(values, (0, -len(values) % _WINDOW_LENGTH), "edge").reshape(-1, _WINDOW_LENGTH)

@@ -1,0 +1,49 @@
+"""Refuses a transcript that may have more than its recording's spoken words."""
+
+import re
+import unicodedata
+from pathlib import Path
+
+from mirelay.tasks.sequences.examples import UnusableError
+
+_PUNCTUATION = "„\u201a「」『』《》〈〉°+\xb4`"  # Unicode lists these as brackets or symbols.
+_MARKUP_CATEGORIES = ("Ps", "Pe", "Pc", "Sm", "Sk", "So", "Cc")
+_NUMBER = r"\d+(?:[.,]\d+)?m?s?"
+_ANNOTATIONS = {
+    "a timestamp or several columns": re.compile(
+        rf"\b0?0:\d\d|\d:\d\d[:.,]\d|\d\.\d+m?s?[\s,;\u2013-]+\d+\.\d|\S *\t\s*\S"
+        rf"|^\W*(?:\d+:\d\d|0[.,]\d|0\s*[,;\u2013-]\s*\d|{_NUMBER}\s+{_NUMBER}\s+[^\W\d]|\d+,\d+,[^\d\s]"
+        r"|\d+m?s\s*-)",
+        re.MULTILINE,
+    ),
+    # One word, or up to three that have no lowercase initial.
+    "a speaker's name or another label": re.compile(
+        r"^\W*\w[\w.'-]*(?: [^\Wa-z\u0430-\u044f][\w.'-]*){0,2} ?(?::(?![\d/])|\uff1a)"
+        r"|(?i:\bspeaker \d)|[.?!] [A-Z]\w*: ",
+        re.MULTILINE,
+    ),
+    "markup or a placeholder": re.compile(
+        r"[*#\\]|(?<!\w)[%@][^\W\d]|&\w+;|://|\A\W*(?:n/a|nan|null|todo|silence)?\W*\Z"
+        r"|\b(?:inaudible|unintelligible|crosstalk|xxx)\b",
+        re.IGNORECASE,
+    ),
+}
+# Fast speech has about 25 letters a second.
+_MAX_LETTERS_PER_S, _MAX_EXCESS_LETTER_COUNT = 30, 20
+
+
+def require_spoken_words(text: str, recording: Path, recording_s: float) -> None:
+    """`text` has its original lines. Removing an annotation would be a guess about the rest."""
+    for description, pattern in _ANNOTATIONS.items():
+        if pattern.search(text):
+            raise UnusableError(f"its transcript has {description}; keep only the spoken words")
+    for character in sorted(set("".join(text.split())).difference(_PUNCTUATION)):
+        if unicodedata.category(character) in _MARKUP_CATEGORIES:
+            raise UnusableError(f"its transcript has {character!r}; keep only the spoken words")
+    first_word, *other_words = text.split()
+    if first_word.rstrip(",;") == recording.name or (
+        other_words and first_word.rstrip(",;") == recording.stem and re.search(r"\d", first_word)
+    ):
+        raise UnusableError("its transcript starts with its file name; keep only the spoken words")
+    if sum(map(str.isalpha, text)) > _MAX_LETTERS_PER_S * recording_s + _MAX_EXCESS_LETTER_COUNT:
+        raise UnusableError("its transcript is too long to be spoken in its duration")

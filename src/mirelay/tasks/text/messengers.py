@@ -1,0 +1,75 @@
+"""Recognizes a messenger's export by the time and sender that precede each message."""
+
+import re
+from collections import Counter
+
+from mirelay.tasks.data.selection import DataSelection, active_selection, is_named
+from mirelay.tasks.text.formats import get_format_scope
+
+MESSENGER_REASON = (
+    "looks like a messenger's export, with other people's messages; "
+    "`--include '*' --include NAME` adds one"
+)
+
+_MONTH = r"(?:de )?[^\W\d]{3,10}\.?(?: de)?"
+_DATE = (
+    rf"(?:[^\W\d]{{2,10}}[.,]* )?(?:\d{{1,4}}[./年년-] ?(?:\d{{1,2}}|{_MONTH})"
+    r"(?:[./月월-] ?\d{1,4})?[.日일]?"
+    rf"|{_MONTH} \d{{1,2}},? \d{{4}}|\d{{1,2}}\.? {_MONTH} \d{{4}}|Today|Yesterday)"
+)
+_PERIOD = r"(?:[ap]\.? ?m\.?|Uhr|[上下中]午|[凌早晚傍][晨上晚]|午[前後]|오[전후]|[صم])"
+_TIME = (
+    rf"(?:{_PERIOD} ?)?\d{{1,2}}[:.h]\d\d(?:[:.]\d+){{0,2}}(?: ?{_PERIOD})?"
+    r"(?:Z| ?[+-]\d\d:?\d\d| UTC)?"
+)
+_DATED = rf"(?:{_DATE}[,،T ]{{1,3}}(?:[^\W\d]{{1,3}} )?{_TIME}|{_TIME}, {_DATE})"
+_SENDER = r"(?P<sender>[^\s:<>\[\]|,][^:<>\[\]|\n]{0,47}?)"
+_LAYOUTS = (
+    # WhatsApp, Signal, KakaoTalk, LINE and IRC: the message follows on the same line.
+    rf"[\[(]?(?P<stamp>{{}})[\])]?[ ,|\u2013\u2014-]+<?{_SENDER}"
+    r"(?:>|[:\uff1a](?!\d)|\||(?<!\d),(?! ))",
+    # Discord, iMessage, QQ and WeChat: the sender ends the line, or has the next one.
+    rf"[\[(]?(?P<stamp>{{}})[\])]?(?: \(Read .*)?[ \n]{_SENDER}\n",
+    # Telegram, Slack and Teams: the sender is first.
+    rf"\[?{_SENDER}\]?[ \n|,\u2013\u2014-]+[\[(]?(?P<stamp>{{}})(?:[\])]|:(?!\d)|\n)",
+)
+_HEADERS = [
+    re.compile(item.replace("{}", f"(?P<dated>{_DATED})|{_TIME}"), re.I) for item in _LAYOUTS
+]
+_CLOCK = re.compile(r"\d[:.h]\d\d")
+_IGNORED = re.compile("[*\r\u200e\u200f\u202a-\u202e\ufeff]|^[> ]+", re.MULTILINE)
+_LOG_OR_PROSE = re.compile(r"\b(?:TRACE|DEBUG|INFO|WARN|WARNING|ERROR|FATAL)\b|\b[a-z]{3,}\. ")
+_MAX_HEADER_LENGTH = 160
+
+
+def is_messenger_export(text: str, path: bytes) -> bool:
+    """A file whose `path` in DATA the user has included by name counts as none."""
+    if not _CLOCK.search(text) or is_named(
+        path, active_selection.get(DataSelection()).include_patterns
+    ):
+        return False
+    lines = ["", *text.strip().split("\n")]
+    counts, dated_count = [Counter[str]() for _ in _HEADERS], 0
+    clock_indices = [
+        i for i, line in enumerate(lines) if _CLOCK.search(line, 0, _MAX_HEADER_LENGTH)
+    ]
+    for index in clock_indices:
+        previous, current, following = map(_normalize_line, [*lines[index - 1 : index + 2], ""][:3])
+        for header, senders in zip(_HEADERS, counts, strict=True):
+            match = header.match(f"{current}\n{following}\n") or header.match(
+                f"{previous}\n{current}\n" if header is _HEADERS[-1] else ""
+            )
+            if match and (match["dated"] or ":" in match["stamp"]):
+                is_message = not _LOG_OR_PROSE.search(match[0]) and len(match["sender"].split()) < 6
+                senders[match["sender"]] += is_message
+                dated_count += is_message and bool(match["dated"]) and header is _HEADERS[0]
+    # A schedule or a changelog has similar lines, but its labels do not recur.
+    is_found = dated_count >= (1 if len(lines) <= 2 else 2) or any(
+        sum(count for count in senders.values() if count > 1) >= 3 for senders in counts
+    )
+    get_format_scope().has_skipped_text |= is_found
+    return is_found
+
+
+def _normalize_line(line: str) -> str:
+    return " ".join(_IGNORED.sub("", line[:_MAX_HEADER_LENGTH]).replace("\t", "|").split())

@@ -1,0 +1,72 @@
+"""A messenger's export is skipped under any file name."""
+
+import pytest
+
+from mirelay.tasks.data.selection import DataSelection
+from mirelay.tasks.text.files import scan_text_files
+from mirelay.tasks.text.formats import TextFormat, use_text_format
+from mirelay.tasks.text.messengers import MESSENGER_REASON, is_messenger_export
+from tests.support.tasks.chat import task  # noqa: F401
+from tests.tasks.sequence_models import create_conversation, read_examples, write_records
+
+LAYOUTS = [
+    "\u200e[12.03.24, 10:0{0}:05] {1}: {2}\r",
+    "[3/12/24, 9:0{0}:05\u202fPM] ~\u202f{1}: {2}",
+    "12/03/2024, 10:0{0} - {1}: {2}",
+    "12/3/24 9:0{0} p. m. - {1}: {2}",
+    "12.3.2024 klo 10.0{0} - {1}: {2}",
+    "[2024/3/12 下午9:0{0}:05] {1}: {2}",
+    "[10:0{0}, 12/03/2024] {1}: {2}",
+    "2024년 3월 12일 오전 10:0{0}, {1} : {2}",
+    "[{1}] [오전 10:0{0}] {2}",
+    "10:0{0}\t{1}\t{2}",
+    "[10:0{0}] <{1}> {2}",
+    "{1}, [12.03.2024 10:0{0}]\n{2}\n",
+    "[12-Mar-24 10:0{0} AM] {1}\n{2}\n",
+    "{1} — Today at 10:0{0} AM\n{2}",
+    "**{1}**  10:0{0} AM\n{2}",
+    "{1}\n  10:0{0}\n{2}",
+    "{1} (10:0{0}): {2}",
+    "Mar 12, 2024  5:0{0}:42 PM\n{1}\n{2}\n",
+    "{1}\n{2}\nMar 12, 2024 5:0{0}:42pm\n",
+    "2024-03-12 10:0{0}:00 {1}\n{2}\n",
+    "2024-03-12T10:0{0}:00Z | {1} | {2}",
+    '12/03/2024,10:0{0}:00,"{1}","","{2}"',
+]
+
+
+def create_export(layout):
+    texts = zip(["Ann Example", "Bo"] * 2, ("Are you well", "No", "Why", "A cold"), strict=True)
+    return "\n".join(layout.format(index, *item) for index, item in enumerate(texts))
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_export_is_recognized(layout):
+    assert is_messenger_export(create_export(layout), b"a.txt")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "09:00 Opening: welcome\n10:00 Talk: trees\n11:00 Break: coffee\n12:00 Panel: bees",
+        "2024-03-12 10:00:00 INFO: started\n2024-03-12 10:00:01 INFO: ready\n" * 2,
+        "On 12.03.2024 at 10:00 we met. She said: hello.\n" * 4,
+        "1.2.3 - 2024-03-12\nFixed: a crash\n1.2.4 - 2024-03-13\nFixed: a leak\n" * 2,
+        "User: Hi\nAssistant: It is 10:00.\n" * 4,
+    ],
+)
+def test_other_text_with_times_is_no_export(text):
+    assert not is_messenger_export(text, b"a.txt")
+
+
+def test_every_reader_skips_an_export_unless_it_is_named(task, tmp_path):  # noqa: F811
+    (tmp_path / "_chat.txt").write_text(text := create_export(LAYOUTS[0]))
+    assert scan_text_files(tmp_path).skipped_paths == [(b"_chat.txt", MESSENGER_REASON)]
+    write_records(tmp_path / "a.jsonl", {"text": text}, create_conversation("Hi", text))
+    names = ["_chat.txt", "a.jsonl:1", "a.jsonl:2"]
+    assert read_examples(task, tmp_path) == ([], dict.fromkeys(names, MESSENGER_REASON))
+    selection = DataSelection(include_patterns=frozenset([b"*", b"_chat.txt"]))
+    for context in (selection.activate(), use_text_format(TextFormat.PROSE)):
+        with context:
+            assert len(scan_text_files(tmp_path).files) == 1
+            assert "_chat.txt" not in read_examples(task, tmp_path)[1]
