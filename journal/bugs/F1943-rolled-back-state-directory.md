@@ -35,13 +35,16 @@ Waiting for a majority's status was rejected by argument: a device that reaches 
 That alone failed on the real programs, because a called device stays prepared during a pause. So the process remembers the submission that it last found, and requires it in the record, without a request,
 when it starts a session and before it saves a result. Otherwise it withdraws, which costs nothing.
 
+**Earlier submissions.** At first only the latest submission was compared, so another machine's hid a rollback. The comparison now continues backwards until it finds a recorded one.
+Each costs a search of about log2(entries) reads, so it stops after 32: a new second machine of an account with 1,000 turns would otherwise need about 20,000 reads at each start (counted, not measured).
+A process remembers a finished comparison, so a call searches only for new submissions. The test that was expected to fail passes, and two machines with other data still alternate.
+
 **Still open.** A resumed turn is compared only at the start, with any replica's view, because a wait would lose the turn.
 Without `epsilon`, a second machine with the same data looks like one with other data, because the ledger must not have the ids of examples.
-A backup by 0.4.0 has no key. Only the latest submission is compared, so another machine's hides a rollback. Comparing the earlier ones too is untried, and
-costs a search for each. Also under `epsilon`, the comparison misses an upload that never became a submission, and a second machine that is already running.
+A backup by 0.4.0 has no key. More than 31 later submissions of other machines hide a rollback. Also under `epsilon`, the comparison misses an upload that never became a submission, and a second machine that is already running.
 
 **Tests.** `contributor/test_privacy_terms.py::test_outdated_record_stops_private_turns`, and in `contributor/test_key_backup.py`,
-`test_state_directory_from_an_earlier_backup_refuses_its_outdated_record` and the tests after it that name F1943. The last is expected to fail.
+`test_state_directory_from_an_earlier_backup_refuses_its_outdated_record` and the tests after it that name F1943. The last is expected to fail beyond that limit.
 
 **A test of the comparison before each turn** found [F2239](F2239-repeated-result-locks-out.md), no false refusal in 349 turns under faults, and two cases for which no fix was built.
 A copy that sleeps after its call is not compared again. After a start that no majority confirmed, a moved machine is refused if the old one submits first, as it would be at a later start.

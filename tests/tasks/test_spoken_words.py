@@ -11,6 +11,7 @@ from mirelay.tasks.photos.decoding import SkipReason
 from mirelay.tasks.sequences.examples import UnusableError
 from mirelay.tasks.speech.audio import decode_audio
 from mirelay.tasks.text.formats import TextFormat, use_text_format
+from tests.support.known_bugs import expect_failure
 from tests.support.tasks.speech import task  # noqa: F401
 from tests.tasks.sequence_models import read_examples, write_records, write_tone
 
@@ -197,3 +198,10 @@ def test_truncated_recording_still_excludes_its_copy(task, tmp_path):  # noqa: F
     write_recording(tmp_path / "a.wav", TONE).with_suffix(".txt").write_text("Ja")
     with DataSelection(review=Review((exclusion,))).activate():
         assert read_examples(task, tmp_path) == ([], {"a.wav": SkipReason.REVIEWED})
+
+
+@expect_failure("F2250: zeros inside PCM look like the pause of an edited recording")
+def test_recording_with_a_zeroed_middle_is_listed(task, tmp_path):  # noqa: F811
+    path = write_recording(tmp_path / "a.wav", TONE * (np.arange(len(TONE)) // RATE != 1))
+    path.with_suffix(".txt").write_text("Ja")
+    assert read_examples(task, tmp_path)[0] == []

@@ -72,7 +72,9 @@ def create_chatgpt_export(**reply_fields):
         (create_conversation("Hi", [{"text": "No", "train": False}]), "only in part"),
         (create_conversation("<image>\nHi", "Yes"), "refers to an image"),
         ({"text": "Positive", "question": "Hi"}, "'question'"),
-        ({"type": "message", "user": "U1", "text": "Hi there", "ts": "1.5"}, "messenger"),
+        ({"type": "message", "user": "U1", "text": "Hi there", "ts": "1.5"}, "'user'"),
+        ({"chat_id": 1, "date": "2024", "text": "Hi there"}, "messenger"),
+        (PAIR | {"task": "Translate it"}, "'task'"),
     ],
 )
 def test_record_that_format_6_misread_is_listed(task, tmp_path, record, reason):  # noqa: F811

@@ -37,7 +37,7 @@ _NEUTRAL_VALUES = {
     "ipython": (False,),
 }
 # Beside `text`, these mark a message of a messenger's export.
-_MESSENGER_WORDS = {"chat", "channel", "thread", "conversation", "message", "msg", "sender", "ts"}
+_MESSENGER_WORDS = {"chat", "channel", "thread", "conversation", "message", "msg", "sender"}
 _MEDIA_PLACEHOLDER = re.compile(r"^<(image|video|audio)>|<(image|video|audio)>$")
 _TEMPLATE_TEXT = re.compile(
     r"Below is an instruction.{0,160}?request\.|<[^<>\s]*>|\[/?\w+\]|\b\w++:|[\s#]"
@@ -142,7 +142,7 @@ def _convert_content(content: Any) -> Any:
 
 def _require_fields(record: Mapping[str, Any], *keys: str) -> None:
     neutral_keys = [key for key, values in _NEUTRAL_VALUES.items() if record.get(key) in values]
-    require_known_fields(record, (*keys, *neutral_keys))
+    require_known_fields(record, (*keys, *neutral_keys, "start_time", "end_time"))
 
 
 def _list_chatgpt_messages(conversation: Mapping[str, Any]) -> list[Any]:

@@ -25,11 +25,11 @@ _CONTAINER_WORDS = frozenset(("metadata", "meta"))
 # With one of these, a field such as `image_id` or `start_time` refers to something that is missing.
 _REFERENCE_WORD = re.compile(
     r"(image|img|photo|video|audio|media|attachment|pdf|table|db|context|passage|tool|function"
-    r"|choice|option|parent|previous|reply|target|answer|label|correct|best|chosen|rejected|mask"
+    r"|choice|option|parent|previous|reply|target|label|correct|best|chosen|rejected|mask"
     r"|loss|train|reward|start|begin|end|stop|offset|from|to)s?|documents"
 )
 _WORD = re.compile(r"[A-Z]+(?![a-z])\d*|[^\W_][^\W_A-Z]*")
-_PROSE = re.compile(r"\S+(?:\s+\S+){2,}[.?!]$|\S+(?:\s+\S+){11}|[\u3002\uff01\uff1f]")
+_PROSE = re.compile(r"\S+(?:\s+\S+){2,}[.?!]$|\S+(?:\s+\S+){5}|[\u3002\uff01\uff1f]")
 _EMPTY_TEXTS = ("", "[]", "{}", "null")
 _TRUE = re.compile(r"true|\+?1([.,]0*)?")
 _FALSE = re.compile(r"false|[+-]?(0+[.,]?0*|\.0+)(e[+-]?\d+)?")
@@ -106,6 +106,8 @@ def _is_metadata(key: str, value: Any, other_words: Collection[str]) -> bool:
                 for name, item in value.items()
             )
         )
+    if word == "task" and " " in str(value).strip():  # It can be the instruction.
+        return False
     is_listed = is_named or bool(_METADATA_WORD.fullmatch(word)) or word in other_words
     # A field such as `source` can also hold the text to translate or summarize.
     return (word in _LIST_WORDS or (is_listed and not isinstance(value, list))) and all(

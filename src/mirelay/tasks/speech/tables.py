@@ -27,7 +27,7 @@ _START_KEYS = ("offset", "start", "start_time", "begin", "begin_time")
 _END_KEYS = ("end", "end_time", "stop")
 _DURATION_KEY = re.compile(r"(?:audio_)?duration(?:_(?:ms|s|secs?|seconds))?")
 _VOTE_KEYS = ("up_votes", "down_votes")
-_SPELLING_KEYS = ("normalized_text", "text_normalized", "text_original", "raw_transcription")
+_SPELLING_KEYS = ("normalized_text", "text_normalized", "raw_text", "raw_transcription")
 _METADATA_WORDS = (
     *("audio", "speaker", "name", "gender", "sex", "age", "accent", "accents", "dialect"),
     *("segment", "emotion", "device", "rate", "samplerate", "sr", "samples", "frames", "channels"),

@@ -1,0 +1,59 @@
+# Readers that fail closed
+
+**Problem.** An independent, model-run test of 0.5.0 found 19 faults with users' files. Most had one cause: a reader took the fields that it knew, and ignored the rest.
+Replies with `"train": false` were trained, and so were answers without their images, timestamps as speech, and WhatsApp's `_chat.txt`. Each earlier fix had added one more name to a list of bad ones.
+
+## Options for fields
+
+| Option | Result |
+|---|---|
+| Extend the list of bad fields | Rejected by argument. It had failed after F1745 and F1844, and each trainer has its own names. |
+| A list of exact harmless names | Rejected by argument. It refuses `ticket_id` and `createdAt`, which ordinary files have. |
+| **Harmless by the name's last word**, unless another word refers to an input or the value is prose | Chosen. `image_id`, `start_time` in a table of recordings, and a `source` that is a sentence are refused. |
+
+A field of another schema, such as `text` beside `instruction`, must only repeat the conversation. The cost is that harmless `score`, `notes` or `label: "greeting"` skip their record. The reason names the field and the remedy.
+
+## Skipping instead of repairing
+
+Format 7 changes an example's content in one case only, a masked reply, whose earlier id becomes an alias. Everything else is skipped or newly read, so used examples keep their ids.
+Repairs would have been guesses: programs join content parts with nothing or with a line break, a timestamped line can cover a part of its recording, and either channel can be the inverted one.
+Parentheses are refused although read text has them, because `(laughs)` has no list in every language.
+
+The strict step converts a record before the parser of format 6 reads it, so that parser is unchanged and gives the earlier hashes. Excluded files are read leniently, because a record or recording that is skipped can have usable copies.
+
+## Messenger exports
+
+Three layouts of a time and a sender cover the 22 samples in the tests, which are model-written from the formats of WhatsApp, Telegram, Signal, Discord, Slack, iMessage, LINE, KakaoTalk, QQ and IRC.
+Without a date, senders must recur, which separates a schedule. Of 3,158 documentation files of installed packages (31 MB, 2.4 s), 3 were skipped: subtitles, a log and a changelog with times.
+The first version normalized every line, and took 7.5 s. An export without times is not recognized.
+
+## Audio
+
+A recording of 3 s was damaged at 100 random positions (seed 100). The table counts the accepted files in format 6, and then in format 7.
+
+| File | Cut | Zeros to the end | Zeros for a fifth |
+|---|---|---|---|
+| WebM without a duration | 100, 1 | 100, 0 | 100, 0 |
+| RF64 | 100, 0 | 100, 0 | 100, **100** |
+| WAV, AIFF | 0, 0 | 100, 0 | 100, **100** |
+| MP3 without a Xing header | 100, 1 | 5, 5 | 0, 0 |
+| ADTS | 3, 1 | 1, 1 | 2, 2 |
+| Fragmented MP4 | 3, 0 | 0, 0 | 1, 1 |
+| FLAC | 0, 0 | 0, 0 | 100, 0 |
+| Ogg Opus | 0, 0 | 53, 0 | 100, 0 |
+
+A stream without a duration that ends between two frames is a valid file. Zeros inside PCM look like the pause of an edited recording. Only the limit of 30 letters a second can catch those.
+
+**Failed.** FFmpeg's flag for a corrupt packet refused complete streamed WAV files, and detected no further cut. Comparing an ADTS frame with its declared size gained nothing, because the accepted cuts were inside the header.
+
+## Templates
+
+Contributors never run a template, so its markers are found in its source: literals that it searches for in a message, or passes to a string method. For SmolLM3 those are `/think`, `/no_think` and `/system_override`, and for SmolLM2 none.
+Rendering each literal in `network init` would be exact, but would not reach existing networks. The export uses the base template whenever the caller defines any of its variables. Both models' exported templates rendered in MiniJinja.
+An existing network has not stored its model's named templates, so its export still lacks them.
+
+## Addresses
+
+A name that resolves to a loopback address gives a warning. Listening on every interface instead would open ports that the operator has not named.
+
+**Tests.** `tasks/test_unknown_fields.py`, `test_messenger_exports.py`, `test_spoken_words.py` and `test_export_template.py`. Most cases also assert that format 6 accepts the file.
