@@ -33,6 +33,18 @@ class PayoutDriver(LedgerDriver):
         for entry in self.entries[1:]:
             self.ledger.apply_entry(entry)
 
+    def restore_backup(self, entries):
+        self.entries[:] = entries
+        self.roll_back_ledger(len(entries))
+        self.apply(commands.RecordColdStart(next(self._nonces)))
+
+    @property
+    def paid_totals(self):
+        return self.payment_system.paid_totals
+
+    def pay_due_rows(self, select_rows=list):
+        self.payment_system.pay_rows(select_rows(self.export_batch().payments))
+
     def redeem_token(self, key, token):
         self.send(key, token.create_request(key.public_key))
 
