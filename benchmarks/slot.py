@@ -118,7 +118,8 @@ def apply_result(parent, result):
 
 def run_turn(trainer, example_check, terms, base, other_result):
     """Run the effects of a turn in which `other_result` becomes the head just before the slot."""
-    durations_ms, budget = defaultdict(float), trainer.start_session(base, terms)
+    durations_ms = defaultdict(float)
+    budget = trainer.start_session(base._replace(weights=base.weights.copy()), terms)
     is_released = not hasattr(trainer, "verify_parent")  # 0.5.0 has neither of the next two calls.
     for _ in range(budget.max_step_count - 1):
         step_ms = 1000 * timeit.timeit(trainer.run_step, number=1)
@@ -127,9 +128,10 @@ def run_turn(trainer, example_check, terms, base, other_result):
         trainer.session.run_partial_step(*() if is_released else [pacer.last_batch_share])
     if not is_released:
         example_check.approve_planned_examples(trainer)
+    base.weights.copy()  # A member has just freed the version before its base.
     early_count = trainer.session.used_example_count
     with record_duration(durations_ms, "apply"):
-        head = apply_result(base, other_result) if other_result else base
+        head = apply_result(trainer.base, other_result) if other_result else base
     with record_duration(durations_ms, "rebase"):
         trainer.rebase_session(head)
     with record_duration(durations_ms, "last step and update"):
@@ -225,6 +227,7 @@ def run_benchmark(
                     trainer, example_check, terms, base, other_result
                 )
                 apply_result(head, result)
+                del head
                 for name, duration_ms in durations_ms.items():
                     samples[name].append(duration_ms)
             click.echo(

@@ -4,13 +4,14 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 
-from mirelay.weights import chunk_codec, parallel
+from mirelay.weights import chunk_codec, parallel, quantizer
 from mirelay.weights.segment import (
     SegmentEncoder,
     SegmentError,
     encode_turn,
     get_minimum_segment_size,
     get_turn_byte_budget,
+    rescale_segment,
 )
 from tests.weights.models import (
     MANIFEST,
@@ -150,3 +151,26 @@ def test_budget_below_the_minimum_is_refused():
     encoder = SegmentEncoder(create_weights(0), PARENT_HASH, TURN_ID)
     with pytest.raises(SegmentError, match=f"minimum of {minimum_size} bytes"):
         encoder.encode_segment(create_weights(1), minimum_size - 1)
+
+
+@pytest.mark.parametrize("bits", [0.65, 2.25])
+def test_rescaled_segment_has_a_proportional_delta_and_the_new_buffers(bits):
+    parent, trained, other = map(create_weights, range(3))
+    (segment,), child = encode_turn(parent, PARENT_HASH, TURN_ID, trained, bits)
+    rescaled = rescale_segment(segment, 0.37, other)
+    actual = decode_segments(parent, [rescaled])
+    assert len(rescaled) == len(segment)
+    expected_delta = 0.37 * (child.parameters - parent.parameters)
+    np.testing.assert_allclose(actual.parameters - parent.parameters, expected_delta, 2**-8, 1e-6)
+    np.testing.assert_equal(actual.buffers, other.buffers)
+
+
+@pytest.mark.parametrize("bits", [0.65, 2.25])
+def test_block_size_changes_neither_segment_nor_child(monkeypatch, bits):
+    parent, trained = create_turn("heavy_tailed")
+    segments, child = encode_turn(parent, PARENT_HASH, TURN_ID, trained, bits)
+    for module in (chunk_codec, quantizer):
+        monkeypatch.setattr(module, "CACHED_BLOCK_SIZE", 997)
+    actual_segments, actual = encode_turn(parent, PARENT_HASH, TURN_ID, trained, bits)
+    assert (actual_segments, actual.compute_hash()) == (segments, child.compute_hash())
+    assert decode_segments(parent, segments).compute_hash() == child.compute_hash()

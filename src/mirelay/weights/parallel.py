@@ -15,7 +15,7 @@ MAX_THREAD_COUNT = 4
 # Below this size a pass takes a few milliseconds, and threads only add contention.
 MIN_THREADED_ELEMENT_COUNT = 1 << 23
 # Several operations on so many floats read memory only once, because they stay in the cache.
-CACHED_BLOCK_SIZE = 1 << 17
+CACHED_BLOCK_SIZE = 1 << 18
 
 # `cpu_count` ignores the affinity that taskset, a cpuset or a container assigns.
 if sys.platform == "linux":

@@ -63,7 +63,7 @@ class PreconditionedOptimizer(Optimizer):
             if parameter.grad is not None:
                 gradient = parameter.grad.to_dense()
                 directions[parameter] = direction = self._compute_direction(metric, gradient)
-                slope += float(gradient.mul_(direction).sum())
+                slope += float(gradient.flatten() @ direction.flatten())
                 parameter.grad = None
         step_size = self.param_groups[0]["lr"] * self._loss_sum / slope if slope else 0.0
         if abs(step_size) > _MAX_STEP_SIZE:  # torch would raise. The self-check finds the result.
