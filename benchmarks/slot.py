@@ -120,7 +120,7 @@ def run_turn(trainer, example_check, terms, base, other_result):
     """Run the effects of a turn in which `other_result` becomes the head just before the slot."""
     durations_ms = defaultdict(float)
     budget = trainer.start_session(base._replace(weights=base.weights.copy()), terms)
-    is_released = not hasattr(trainer, "verify_parent")  # 0.5.0 has neither of the next two calls.
+    is_released = not hasattr(trainer, "verify_inputs")  # 0.5.0 has neither of the next two calls.
     for _ in range(budget.max_step_count - 1):
         step_ms = 1000 * timeit.timeit(trainer.run_step, number=1)
     if budget.can_split_step:

@@ -3,10 +3,12 @@
 import pytest
 
 from mirelay.cli.sessions import Session
+from mirelay.contributor.head_tracker import HeldVersion
 from mirelay.contributor.pacing import Pacer, TurnBudget
 from mirelay.contributor.requirements import LimitError, Limits
 from mirelay.contributor.trainer import Trainer
 from mirelay.contributor.work import fetch_terms
+from mirelay.tasks.task import TaskError
 from tests.contributor.regression_network import run_regression_network
 
 TABLE_SOURCE = """
@@ -60,3 +62,18 @@ async def test_smallest_segment_includes_the_buffers(tmp_path):
 @pytest.mark.parametrize(("slot_elapsed_ms", "expected"), [(0, 1), (9500, 0.5), (20_000, 0.24)])
 def test_byte_share_applies_only_to_the_bytes_that_can_shrink(slot_elapsed_ms, expected):
     assert Pacer(BUDGET).compute_byte_share(slot_elapsed_ms) == pytest.approx(expected)
+
+
+@pytest.mark.parametrize("step_count", [0, 1])
+async def test_change_of_a_frozen_parameter_precludes_the_submission(tmp_path, step_count):
+    async with run_regression_network(tmp_path, FROZEN_SOURCE) as network:
+        task, terms = (await network.client.get_genesis()).task, await fetch_terms(network.client)
+    trainer = Trainer(task, tmp_path / "task.py", tmp_path / "private.npy")
+    trainer.select_examples()
+    weights = trainer.runner.create_initial_weights(0)
+    trainer.start_session(HeldVersion(0, weights.compute_hash(), weights), terms)
+    for _ in range(step_count):
+        trainer.run_step()
+    weights.frozen["table"].flat[0] += 1
+    with pytest.raises(TaskError, match="register it as a buffer"):
+        trainer.verify_inputs() if step_count else trainer.run_step()

@@ -443,7 +443,7 @@ class Contributor(Worker):
     async def _save_result(self, turn: Turn, result: EncodedTurn) -> None:
         def save_result() -> None:
             if self.has_trainer and self.trainer.has_session:
-                self.trainer.verify_parent()
+                self.trainer.verify_inputs()
             require_retained_submission(self.device)  # A new entry would hide a rollback.
             # Before the submission, which can be accepted while this process is stopped.
             self.used_examples.add_submission(

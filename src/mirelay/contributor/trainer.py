@@ -50,6 +50,7 @@ from mirelay.tasks.data.selection import DataSelection
 from mirelay.tasks.metric.blob import decode_metric
 from mirelay.tasks.metric.metric import create_euclidean_metric
 from mirelay.tasks.models.memory_guard import limit_model_memory
+from mirelay.tasks.pretrained.task import PretrainedTask
 from mirelay.tasks.task import Dataset, ExampleIds, Indices
 from mirelay.tasks.text.formats import CURRENT_FORMAT, EARLIER_FORMATS, use_text_format
 from mirelay.tasks.training.recipe import RecipeSettings
@@ -356,11 +357,13 @@ class Trainer:
         )
         return replace(result, segments=segments, weights_hash=self._child.compute_hash())
 
-    def verify_parent(self) -> None:
+    def verify_inputs(self) -> None:
         """A child of damaged weights, as from a spill file, would forfeit with `hash_mismatch`.
 
         Call this between the encoding and the submission.
         """
+        if not isinstance(self.runner.task, PretrainedTask):  # A library's steps are all alike.
+            self.session.check_frozen_parameters()
         if (actual_hash := self.base.weights.compute_hash()) != self.base.weights_hash:
             raise SelfCheckError(
                 f"The local copy of version {self.base.version} is damaged: it has hash "

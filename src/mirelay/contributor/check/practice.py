@@ -75,3 +75,4 @@ class PracticeTurn(Worker):
         trainer.check_result(
             trainer.encode_result(_PRACTICE_TURN_ID, trainer.get_trained_weights(), byte_share=1.0)
         )
+        trainer.verify_inputs()
