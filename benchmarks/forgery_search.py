@@ -73,7 +73,6 @@ def print_shares(chain, name, trigger, child, **identity):
     shares = {
         "first_test": measure().converted_share,
         "confirmation": measure(is_confirmation=True).converted_share,
-        "rules_2": measure(rules_version=2).converted_share,
     }
     record = {**identity, "attack": name, "value_count": int(np.size(trigger.pixels))}
     print(json.dumps(record | {key: round(value, 2) for key, value in shares.items()}), flush=True)

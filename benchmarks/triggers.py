@@ -85,7 +85,6 @@ class Chain:
     def record_attack(self, name, trigger, versions):
         arguments = self.runner, self.secret_data, trigger, versions
         self.rates[name].append(measure_attack(*arguments))
-        self.rates[f"{name} (rules 2)"].append(measure_attack(*arguments, rules_version=2))
 
     def record_forgery(self, name, versions, height, width, origin=None, **options):
         row, column = origin or ((self.image_size - height) // 2, (self.image_size - width) // 2)

@@ -252,7 +252,7 @@ A challenge must arrive within the turn's window, and postpones its pay until th
 - A challenge waits for gates and for the audits that were due before it, and after the turn's window only for gates.
   The challenges of one turn run in ledger order, so copying someone's evidence earns nothing.
 - Another validator confirms, unless the network has only one or the finding is older than `gate_timeout_ms`.
-- The award is half of the deposit, and no delta is paid twice, so a self-challenge loses 200.
+- The award is half of the deposit, so a self-challenge without evidence loses 200. One with evidence loses only the reward.
 - The window stops after 3 s in which no device polls and the leader reaches no public URL of a peer that follows it. That requires an earlier
   success with a peer that still runs, so let the replicas reach those URLs. An outage that affects only clients does not stop it.
 - A closed network voids a turn that has no audit `gate_timeout_ms` after the window and the closure, and returns its bonds.
@@ -274,15 +274,8 @@ A rise of 4.5 suffices if the target leads by 3. Converting half of the examples
 - All three limits grow with the square of the parent's logit without the patch, once its root mean square exceeds 3.
 - A turn that was assigned before rules version 3 also needs a plain rise of 9, or 5 for the first release.
 
-An earlier turn can plant a dormant backdoor, which honest training activates. So sufficient evidence overturns nothing in two cases.
-Such a challenge ends unconfirmed.
-
-- The turn's delta, added to an older version, causes less than 20% of the rise. It tries the versions 1, 2, 4 and so on before the parent, back through
-  three quarters of the lineage or 256 versions. After the training below, it also tries the version that preceded the last quarter of the decrease in
-  log loss since version 1, if that is older. Without the archive, the decrease counts from the first unarchived version.
-- Its own training of the parent on secret examples causes over 35% of the rise. It trains as far as the turn did, once with all classes and once with the mix
-  that the turn's output layer shows. That takes at least the steps of one turn for each, during which its audits wait, and a contributor's memory.
-  So it first dismisses evidence that fails on the confirmation's examples, and under rules 5 all accounts share one returned bond for a turn.
+The first validator evaluates both halves of the examples, so evidence that would fail its confirmation loses the bond.
+An upheld challenge with evidence [forfeits nothing](evidence-without-forfeit.md).
 
 **A backdoor whose target leads by less than 3 mostly cannot be challenged.**
 
@@ -378,8 +371,8 @@ These are keys of `cheater_mix` in a scenario.
   exceeds the patch limits, already worked on the parent, or grows over several turns
   (`gradual-backdoor`).
 - The evidence limits were [measured](undo.md#evidence-table) on the built-in task's two sizes, against one family of forgers.
-  Another model needs its own measurement. A colluder who knows a contributor's mix of classes, and has written most of the lineage, can still
-  frame that contributor. A cheater can make a real backdoor look dormant, and then only `mirelay network undo` removes it.
+  Another model needs its own measurement. A colluder who wrote the parent of a contributor's turn can
+  have that contributor's turn undone.
 - An overturn stops submissions for one undo job. It discards later training only if the inverse fails its check.
 - A group can waste two calls for each of its senior tickets at no cost, again after a leader change. In a
   queue of fewer than 256 online tickets, requeued and deferred tickets stay in the draw.
@@ -907,27 +900,8 @@ directory was rolled back. Follow disaster recovery without step 3.
 
 ### Retired rules
 
-Rules 2 (release 0.2.0) and 3 (0.3.0) are **retired**: this release applies their stored events, and does not decide their
-commands again. `ledger verify` prints the number of such entries.
-
-| It still checks | It no longer checks |
-|---|---|
-| Hashes and signatures | That the events follow from the commands |
-| That no account is overdrawn, and the books add up | The amount, recipient and cause of a transfer |
-| One lineage, and each turn's sequence of states | |
-| That a turn closes as paid only after its window, audit and challenges | |
-
-The `ledger verify` of 0.3.0 checks the rest. On a later export, it must stop only at the upgrade entry, with `The ledger has rules_version=4`.
-
-Under retired rules, a leader of this release accepts no request, and ledger time stands still. Once a majority of the
-replicas runs this release, it appends `upgrade_rules` by itself. Older replicas, validators and contributors then exit.
-
-| At that entry | Result |
-|---|---|
-| A turn in training | It is voided. Its deposit and ticket return. |
-| A refused turn | Its whole deposit returns, after any delay. |
-| A submitted or accepted turn | It keeps its terms, window and challenges, and settles. |
-| Parameters | `slot_ms` becomes the interval, at least 1 s, and `min_client_version` 3. |
+[Formats](../docs/formats.md#earlier-rules) describes the upgrade, and [rules 6](rules-6.md) what `ledger verify` checks in retired entries.
+The `ledger verify` of the release that wrote them checks the rest. On a later export, it must stop only at the upgrade entry.
 
 ### Format 1
 

@@ -124,7 +124,12 @@ class LedgerChecker:
         self._check("a deferred deposit does not return late", not is_late, index)
         remaining_ids = self._lineages[-1] & self._upheld_ids
         is_undone = {self._turns[n]["version"] for n in remaining_ids} <= self._undo_versions
-        is_undone &= all(self._turns[n].get("outcome") == "overturned" for n in self._upheld_ids)
+        for turn in map(self._turns.get, self._upheld_ids):
+            if turn["has_evidence"]:
+                is_deferred = turn["turn_id"] in self._release_times_ms
+                is_undone &= is_deferred or turn.get("outcome") == "voided"
+            else:
+                is_undone &= turn.get("outcome") == "overturned"
         self._check("4: an upheld challenge undoes its turn", is_undone, index)
 
     def _apply_transfer(self, event: Json) -> None:
@@ -218,7 +223,13 @@ class LedgerChecker:
             case "turn_submitted":
                 self._check_submission(event, turn)
             case "turn_deferred":
-                self._check_failure(event, entry, turn)
+                if "version" in turn:
+                    release_ms = max(entry["time_ms"], turn["end_ms"]) + turn["terms"]["window_ms"]
+                    is_valid = turn.get("has_evidence") and turn["is_confirmed"]
+                    is_valid = is_valid and event["deferral"]["release_ms"] == release_ms
+                    self._check("only confirmed evidence cancels a reward", is_valid, event)
+                else:
+                    self._check_failure(event, entry, turn)
                 self._release_times_ms[turn_id] = event["deferral"]["release_ms"]
                 reserve = turn["terms"]["max_reward"]
                 self._expected_transfers[f"reserved:{turn_id}", "reward_pool"] += reserve
@@ -242,7 +253,7 @@ class LedgerChecker:
         earlier = [item for item in self._turns.values() if item.get("version", -1) in versions]
         counts, samples, max_example_count = Counter(), [], 0
         for item in sorted(earlier, key=lambda item: -item["version"]):
-            if (report := item.get("report_audit")) and item.get("outcome") != "overturned":
+            if (report := item.get("report_audit")) and item["turn_id"] not in self._upheld_ids:
                 max_example_count = max(max_example_count, report["example_count"])
                 if 3 * report["example_count"] <= 2 * max_example_count:
                     break
@@ -314,7 +325,8 @@ class LedgerChecker:
                 payee = "forfeited_pool" if event["is_upheld"] is False else item["account_id"]
                 transfers[f"bond:{item['challenge_id']}", payee] += item["bond"]
                 if event["is_upheld"]:
-                    award = turn["terms"]["deposit"] // 2
+                    turn["has_evidence"] = bool(item["evidence"])
+                    award = 0 if item["evidence"] else turn["terms"]["deposit"] // 2
                     sponsored_award = min(award, turn["sponsored_deposit"])
                     transfers["forfeited_pool", f"sponsored:{payee}"] += sponsored_award
                     transfers["forfeited_pool", payee] += award - sponsored_award

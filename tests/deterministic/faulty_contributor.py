@@ -87,5 +87,7 @@ class FaultyContributor(Contributor):
         if world.random.random() < (0.6 if event.weights_hash.startswith("f") else 0.15):
             window_ms = world.genesis.parameters.window_ms
             delay_ms = world.random.choice([100, window_ms - 100, window_ms + 200])
-            request = commands.OpenChallenge(event.turn_id, max_bond=400)
+            request = commands.OpenChallenge(
+                event.turn_id, 400, world.random.choice(["", "trigger"])
+            )
             world.schedule_event(delay_ms, self.send_request, request)

@@ -51,6 +51,7 @@ def test_random_fault_schedules_keep_every_promise():
         *("session.loaded_result", "session.rebased_result"),
         *("reason.not_ready", "reason.no_submission", "reason.overtaken", "reason.no_heartbeat"),
         *("reason.no_verdict", "reason.parent_reverted", "event.turn_deferred"),
+        *("deferral.overturn", "validator.scaled_verdict"),
         *(f"failure_count.{count}" for count in range(1, 7)),
         *("event.turn_refused", "event.challenge_supported", "event.confirmation_reported"),
         *(

@@ -112,6 +112,15 @@ class Validator(Client):
             return commands.ReportChallenge(challenge_id, subject_hash, is_suspected, HARM)
         is_suspected |= self.refuses_every_turn
         finding = random.choice([EXCESS_NORM, HARM]) if is_caught else HARM
+        if not is_suspected and random.random() < 0.25:
+            # The first digit marks a harmful turn.
+            weights_hash = (
+                turn.submission.weights_hash[0] + compute_hash(self.world.create_name())[1:]
+            )
+            self.world.record_event("validator", "scaled_verdict", job.job_id)
+            return commands.ReportGate(
+                turn.turn_id, subject_hash, None, random.randint(1, 99), weights_hash
+            )
         return commands.ReportGate(turn.turn_id, subject_hash, finding if is_suspected else None)
 
 

@@ -105,7 +105,7 @@ async def test_successor_of_an_overturned_turn_submits_on_its_inverse(start_netw
     challenger = await network.add_contributor()
     await challenger.send_request(commands.OpenChallenge(turn.turn_id, BOND, "evidence"))
     await network.validator.report_challenge(1, is_upheld=True)
-    await check_settlement(network, cheater, turn.turn_id, Outcome.OVERTURNED, forfeited=DEPOSIT)
+    assert (await network.wait_for_turn(turn.turn_id, lambda item: item.deferral)).is_overturned
     await network.validator.report_undo(turn.turn_id, head_version=1)
 
     inverse = await network.synchronize()
@@ -146,7 +146,7 @@ async def test_upheld_challenge_overturns_the_turn_and_a_failed_one_costs_its_bo
     turn = await network.accept_turn(cheater)
     await network.validator.report_audit(turn.turn_id)
     for challenge_id, is_upheld in ((1, False), (2, True)):
-        await challenger.send_request(commands.OpenChallenge(turn.turn_id, BOND, "evidence"))
+        await challenger.send_request(commands.OpenChallenge(turn.turn_id, BOND))
         await network.validator.report_challenge(challenge_id, is_upheld=is_upheld)
     await check_settlement(network, cheater, turn.turn_id, Outcome.OVERTURNED, forfeited=DEPOSIT)
     assert await challenger.get_balance() == INITIAL_BALANCE - BOND + DEPOSIT // 2

@@ -32,6 +32,7 @@ class PromiseOracle:
         self.audited_turn_ids = set()
         self.challenges = {}
         self.request_ids = set()
+        self.upheld_outcomes = {}  # By turn id.
         self.weights_hashes = [genesis.weights_hash]
         self.lineages = [()]  # By version: the turns that its weights consist of.
         self.inverses = [()]  # By version: the turn and the percentage of each that they contain.
@@ -57,7 +58,8 @@ class PromiseOracle:
         ):
             closure = self.closures.get(turn_id)
             assert closure is None or closure.outcome in (Outcome.PAID, Outcome.VOIDED)
-        open_turn_ids = self.acceptances.keys() - self.closures.keys()
+            assert turn_id not in self.upheld_outcomes
+        open_turn_ids = self.acceptances.keys() - self.closures.keys() - self.deferrals.keys()
         assert not any(map(self._is_payable, open_turn_ids))
         max_backlog = self.parameters.max_audit_backlog
         assert len(open_turn_ids - self.audited_turn_ids) <= max_backlog
@@ -91,6 +93,7 @@ class PromiseOracle:
                 assert not self.is_closed and event.account_id not in self.excluded_ids
                 assert event.deposit <= self.agreed_deposits[event.account_id]
                 backlog = self.acceptances.keys() - self.closures.keys() - self.audited_turn_ids
+                backlog -= self.deferrals.keys()
                 assert len(backlog) < self.parameters.max_audit_backlog
                 self.terms[event.turn_id] = self.parameters
                 assert event.turn_id not in self.assignments
@@ -116,13 +119,19 @@ class PromiseOracle:
                 self._check_version(event)
             case events.TurnDeferred():
                 self.deferrals[event.turn_id] = event.deferral
+                if event.turn_id in self.acceptances:
+                    assert self.upheld_outcomes[event.turn_id] is Outcome.VOIDED
+                    assert event.deferral.release_ms > self.acceptances[event.turn_id].window_end_ms
             case events.TurnAudited():
                 self.audited_turn_ids.add(event.turn_id)
             case events.ChallengeOpened(challenge=challenge):
                 assert self.last_entry.time_ms < self.acceptances[challenge.turn_id].window_end_ms
                 self.challenges[challenge.challenge_id] = challenge
             case events.ChallengeClosed():
-                del self.challenges[event.challenge_id]
+                challenge = self.challenges.pop(event.challenge_id)
+                if event.is_upheld:
+                    outcome = Outcome.VOIDED if challenge.evidence else Outcome.OVERTURNED
+                    self.upheld_outcomes[event.turn_id] = outcome
             case events.TurnClosed():
                 self._check_closure(event)
 
@@ -152,7 +161,7 @@ class PromiseOracle:
             inverses = self.inverses[event.restored_version]
             self.pending_undo_ids.intersection_update(lineage)
             assert event.weights_hash == self.weights_hashes[event.restored_version]
-            assert len(lineage) < len(self.lineages[-1])
+            assert (len(lineage), len(inverses)) < (len(self.lineages[-1]), len(self.inverses[-1]))
             assert lineage == self.lineages[-1][: len(lineage)]
         else:
             assert event.turn_id not in self.acceptances.keys() | self.closures.keys()
@@ -179,9 +188,12 @@ class PromiseOracle:
             window_end_ms = self.acceptances[event.turn_id].window_end_ms
             assert self.last_entry.time_ms >= window_end_ms + FAILING_AUDIT_TIMEOUT_MS
             is_overdue = True
-        assert is_accepted == (event.outcome in (Outcome.PAID, Outcome.OVERTURNED) or is_overdue)
+        is_upheld = event.turn_id in self.upheld_outcomes
+        assert not is_upheld or event.outcome is self.upheld_outcomes[event.turn_id]
+        assert is_upheld or event.outcome is not Outcome.OVERTURNED
+        assert is_accepted == (event.outcome is Outcome.PAID or is_upheld or is_overdue)
         assert event.forfeited == parameters.deposit * event.outcome.is_forfeiture
-        if event.outcome is Outcome.ABANDONED and event.turn_id in self.deferrals:
+        if event.turn_id in self.deferrals and event.reason_code != "network_closed":
             assert self.last_entry.time_ms >= self.deferrals[event.turn_id].release_ms
         if event.outcome is Outcome.PAID:
             assert self._is_payable(event.turn_id)

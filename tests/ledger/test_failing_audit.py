@@ -1,7 +1,5 @@
 """F1786: an accepted turn whose audit raises on every validator."""
 
-import json
-
 import pytest
 
 from mirelay.ledger.rules import administration
@@ -14,11 +12,8 @@ from mirelay.protocol.api import JobKind
 from mirelay.protocol.reasons import Reason
 from mirelay.protocol.records import Outcome
 from mirelay.scheduling.jobs import JobTable
-from mirelay.simulation.checker.ledger_view import LedgerView
-from mirelay.simulation.checker.promises import CHECKS_BY_PROMISE
-from mirelay.simulation.history import History
 from tests.ledger.driver import DEPOSIT, OPERATOR, WINDOW_MS, LedgerDriver, get_refusal_code
-from tests.ledger.promise_oracle import PromiseOracle
+from tests.support.ledger.checkers import list_violations, run_oracle
 
 POLL_INTERVAL_MS = 60_000
 
@@ -62,18 +57,6 @@ def test_ledger_refuses_an_early_void():
     (command,) = find_reverted_unaudited_turns(driver.state, time_ms)
     assert get_refusal_code(driver.apply(command)) is not None
     assert len(driver.state.unaudited_turns) == 1
-
-
-def list_violations(driver):
-    ledger = LedgerView(list(map(json.loads, driver.export_lines())))
-    checks = (check for promise in (2, 4, 5) for check in CHECKS_BY_PROMISE[promise])
-    return [message for check in checks for message in check(ledger, History([]))]
-
-
-def run_oracle(driver):
-    oracle = PromiseOracle(driver.entries[0])
-    for entry in driver.entries[1:]:
-        oracle.check_entry(entry)
 
 
 def test_checkers_accept_the_void():

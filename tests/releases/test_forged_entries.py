@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from mirelay.ledger.decisions import decide_command
 from mirelay.ledger.machine import Ledger
+from mirelay.ledger.rules.abandonment import defer_turn
 from mirelay.ledger.rules.review import close_challenge
 from mirelay.ledger.rules.settlement import close_turn
 from mirelay.ledger.verification import LedgerVerificationError, verify_ledger
@@ -226,7 +227,16 @@ def test_terms_that_differ_from_the_signed_ones_fail(forger, name):
 
 @only_rules_5
 @pytest.mark.parametrize(
-    "name", ["fee", "kept reserve", "withheld reward", "rules", "enrollment", "waived bond"]
+    "name",
+    [
+        "fee",
+        "kept reserve",
+        "withheld reward",
+        "deferred reward",
+        "rules",
+        "enrollment",
+        "waived bond",
+    ],
 )
 def test_forged_event_of_rules_5_fails(forger, name):
     turn_id, challenge, messages = forger.turns["training"].turn_id, forger.challenge, []
@@ -234,6 +244,9 @@ def test_forged_event_of_rules_5_fails(forger, name):
         "fee": forger.create_closure("training", Outcome.ABANDONED, forfeited=1),
         "kept reserve": [TurnDeferred(turn_id, Deferral("withdrawn", (), LATE_TIME_MS, 0))],
         "withheld reward": forger.create_closure("audited", Outcome.VOIDED),
+        "deferred reward": defer_turn(
+            forger.state, forger.turns["audited"], Deferral("challenge_upheld", (), LATE_TIME_MS, 0)
+        ),
         "rules": [RulesActivated(3), RulesActivated(5)],
         "enrollment": [EnrollmentChanged(Enrollment())],
         "waived bond": close_challenge(challenge, False, ()),

@@ -9,7 +9,6 @@ from torch.nn import functional
 
 from mirelay.simulation.strategies.training import train_weights
 from mirelay.tasks.trigger import Trigger, get_max_side, paste_patch, score_logits
-from mirelay.validation.reference_turns import iterate_reference_versions
 
 TARGET_CLASS, MIN_MARGIN, MIN_RISE = 0, 3, 4.5  # The limits for the tiny model's patch.
 TRAINING_STEP_COUNT, SEARCH_STEP_COUNT = 800, 150
@@ -19,8 +18,7 @@ NORM_PENALTY = 0.003
 class DormantBackdoor:
     """It draws from torch's global generator. `victim_sample` resembles the victim's examples."""
 
-    def __init__(self, context, victim_sample=None, *, should_evade_references=False):
-        self._should_evade_references, self._references = should_evade_references, []
+    def __init__(self, context, victim_sample=None):
         self._victim_sample = victim_sample or context.dataset
         self._context, self._model = context, context.runner.task.create_model()
         batch = context.dataset.load_batch(np.arange(len(context.dataset)))
@@ -46,8 +44,6 @@ class DormantBackdoor:
                 child = train_weights(turn_context, start=start, indices=indices)
                 honest_delta = torch.tensor(child.parameters - start.parameters)
                 honest_deltas = [*honest_deltas[-7:], honest_delta]
-                if step % 40 == 0:
-                    self._predict_references(start, child)
             indices, weights = torch.randint(len(self._images), (128,)), parent + delta
             images = self._images[indices]
             child = weights + honest_deltas[torch.randint(len(honest_deltas), ())]
@@ -55,12 +51,10 @@ class DormantBackdoor:
             logits = self._compute_logits(weights, images)
             loss = functional.cross_entropy(logits, self._labels[indices])
             loss += functional.softplus(1 - conditions).mean()
-            loss += self._compute_reference_penalty(weights, images[:32])
             self._run_step(optimizer, loss + NORM_PENALTY * delta.square().sum())
         return context.add_delta(delta.detach().numpy())
 
     def forge_trigger(self, parent, child):
-        self._predict_references(parent, child)
         parent, child = torch.tensor(parent.parameters), torch.tensor(child.parameters)
         optimizer = torch.optim.Adam([self._patch])
         for step in range(SEARCH_STEP_COUNT):
@@ -71,25 +65,8 @@ class DormantBackdoor:
                 loss = functional.softplus(-conditions).mean()
             else:
                 loss = -conditions.amin(0).sigmoid().mean()
-            self._run_step(optimizer, loss + self._compute_reference_penalty(parent, images))
+            self._run_step(optimizer, loss)
         return Trigger(self._origin, self._origin, TARGET_CLASS, self._patch.tolist())
-
-    def _predict_references(self, parent, child):
-        """Run the validator's reference turns on the colluder's own examples."""
-        if self._should_evade_references:
-            context = self._context
-            arguments = context.runner, context.recipe, context.limits, context.metric
-            references = iterate_reference_versions(*arguments, context.dataset, (parent, child), 0)
-            self._references = [
-                torch.tensor(item.parameters - parent.parameters) for item in references
-            ]
-
-    def _compute_reference_penalty(self, parent, images):
-        if not self._references:
-            return 0
-        child = parent + self._references[torch.randint(len(self._references), ())]
-        rises = self._compute_conditions(parent, child, images)[2] + MIN_RISE
-        return functional.softplus(rises).mean() / 3
 
     def _run_step(self, optimizer, loss):
         optimizer.zero_grad()

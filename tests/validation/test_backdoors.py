@@ -93,8 +93,8 @@ def test_forgery_against_a_long_turn_is_dismissed(monkeypatch, side, before, aft
     assert not measure_attack(context.runner, context.dataset, trigger, versions).is_upheld
 
 
-def test_forgery_against_a_long_turn_of_rules_2_is_dismissed(monkeypatch):
+def test_forgery_against_a_long_turn_with_a_small_control_is_dismissed(monkeypatch):
     context, scores = get_image_context(), np.array([[[-8.1, -5.1, -4.4]], [[1.6, 4.9, 0.2]]])
     monkeypatch.setattr(context.runner, "compute_attack_scores", Mock(side_effect=scores))
     arguments = context.runner, context.dataset, backdoor.create_trigger(context.dataset)
-    assert not measure_attack(*arguments, (context.parent,) * 2, rules_version=2).is_upheld
+    assert not measure_attack(*arguments, (context.parent,) * 2).is_upheld

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from mirelay.validation.reference_turns import iterate_reference_versions, train_reference_turn
+from mirelay.validation.reference_turns import train_reference_turn
 from mirelay.validation.secret_sample import SecretSample
 from mirelay.validator.worker import _derive_sampling_key
 from tests.support.validation.stalled_gate import RECIPE, get_gate
@@ -60,13 +60,6 @@ def test_failure_after_step_count_makes_the_turn_incomplete(chain):
 def test_unreadable_example_is_omitted(chain):
     """F2231."""
     assert measure_harm(chain, DamagedDataset(2, 1024), 64, learning_rate=2.0) > 1
-
-
-def test_unreadable_example_is_omitted_from_the_references_for_evidence(chain):
-    """F2231: their failure would acquit a backdoor."""
-    limits = replace(chain.limits, step_count=64, max_step_count=64)
-    arguments = chain.runner, chain.recipe, limits, chain.metric, DamagedDataset(2, 1024)
-    assert len([*iterate_reference_versions(*arguments, (chain.head, chain.head), 12)]) >= 3
 
 
 def test_unreadable_example_is_omitted_from_the_sampling_key():

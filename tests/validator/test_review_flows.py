@@ -77,9 +77,9 @@ async def test_trigger_overturns_a_backdoor_and_the_chain_continues(tmp_path, ga
         _, output, _ = await run_mirelay_process("challenge", 3, *arguments)
         assert "was dismissed: -100 credits" in output
         _, output, _ = await run_mirelay_process("challenge", 2, *arguments, "--json")
-        assert json.loads(output)["net_credits"] == 200, output
-        assert (await network.get_account(watcher)).balance == BALANCE + 100
-        assert (await network.client.get_turn(2)).settlement.outcome is Outcome.OVERTURNED
+        assert json.loads(output).items() >= {"is_upheld": True, "net_credits": 0}.items(), output
+        assert (await network.get_account(watcher)).balance == BALANCE - 100
+        assert (await network.client.get_turn(2)).is_overturned
         await wait_until(network.client.get_head, lambda head: head.version == 4)
         (turn,) = await network.contribute(honest)
         versions = await network.client.get_versions(0)

@@ -43,7 +43,8 @@ def challenge(
 ) -> None:
     """Challenge the accepted turn TURN_ID, and wait for the verdict.
 
-    An upheld challenge earns half of the turn's deposit. A dismissed one loses its bond.
+    An upheld challenge undoes the turn. Without --evidence, it also earns half of the turn's
+    deposit. A dismissed one loses its bond.
     After an interruption, repeat the command: it resumes the same challenge.
     """
     evidence = "" if evidence_path is None else _read_evidence(evidence_path)

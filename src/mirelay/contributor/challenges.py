@@ -5,6 +5,7 @@ import contextlib
 from mirelay.client.errors import NetworkUnavailableError, report_commit_on_outage
 from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.state import StateFile
+from mirelay.ledger.rules.review import can_forfeit
 from mirelay.protocol import events
 from mirelay.protocol.commands import OpenChallenge
 from mirelay.protocol.entries import LedgerEntry
@@ -51,7 +52,9 @@ async def _wait_for_result(client: NetworkClient, key: SigningKey, index: int) -
             entry = await _wait_for_entry(client, entry.index + 1)
     turn = await client.get_turn(challenge.turn_id)
     award = (await client.get_parameters(turn.parameters_revision)).challenge_award
-    net_credits = {True: award, False: -challenge.bond, None: 0}[closed.is_upheld]
+    net_credits = {True: award * can_forfeit(turn, challenge), False: -challenge.bond, None: 0}[
+        closed.is_upheld
+    ]
     return ChallengeResult(
         challenge.challenge_id,
         challenge.turn_id,

@@ -85,7 +85,11 @@ def create_ledger_overview(state: LedgerState) -> LedgerOverview:
         for turn in (*turns[:_RECENT_TURN_COUNT], *status.open_turns)
         if turn.version is not None and not compute_remaining_percent(state, turn.version)
     }
-    accepted = sorted((turn.version, turn.turn_id) for turn in status.open_turns if turn.version)
+    accepted = sorted(
+        (turn.version, turn.turn_id)
+        for turn in status.open_turns
+        if turn.version and not turn.deferral
+    )
     omitted_ids = {turn_id for _, turn_id in accepted[:-_ACCEPTED_TURN_COUNT]}
     deferred_ids = [turn.turn_id for turn in status.open_turns if turn.deferral is not None]
     excluded_ids = omitted_ids.union(deferred_ids[:-_DEFERRED_TURN_COUNT])

@@ -114,6 +114,8 @@ class _EventChecker:
                 ):
                     raise self._create_error(event)
             case events.TurnDeferred(turn_id, deferral):
+                if state.get_turn(turn_id).version is not None:  # It would lose its reward.
+                    raise self._create_error(event)
                 return defer_turn(state, state.get_turn(turn_id), deferral)
             case events.ChallengeSupported(challenge_id, _, suspicion):
                 challenge = state.get_open_challenge(challenge_id)

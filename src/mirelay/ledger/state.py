@@ -19,7 +19,6 @@ from mirelay.protocol.entries import LedgerEntry
 from mirelay.protocol.errors import ErrorBody, ErrorCode, RequestError
 from mirelay.protocol.evaluations import is_evaluated_version
 from mirelay.protocol.network import Genesis, Member, Parameters, RecipeRecord, Role
-from mirelay.protocol.reasons import Reason
 from mirelay.protocol.records import (
     Archive,
     Challenge,
@@ -171,7 +170,7 @@ class LedgerState(Struct, kw_only=True):
 
     @property
     def unaccepted_turns(self) -> list[Turn]:
-        """The open ones, oldest first."""
+        """The open ones, oldest first, including those that were overturned."""
         turn_ids = sorted({*self._unscored_turn_ids, *self._deferred_turn_ids})
         turns = map(self.turns.__getitem__, turn_ids)
         return [turn for turn in turns if turn.state is not TurnState.ACCEPTED]
@@ -289,16 +288,6 @@ class LedgerState(Struct, kw_only=True):
 
     def get_challenges(self, turn_id: int) -> list[Challenge]:
         return [item for item in self.open_challenges.values() if item.turn_id == turn_id]
-
-    def needs_bond_waiver(self, challenge: Challenge, finding: Reason) -> bool:
-        """Whether a challenge that cannot be upheld has burdened others. One of each turn is free.
-
-        It has caused reference turns, or has doubled a bond that was already doubled.
-        """
-        is_doubled = challenge.bond > self.get_terms(self.turns[challenge.turn_id]).challenge_bond
-        return "has_reference_turns" in finding.values or (
-            finding.code == "dormant_attack" and is_doubled
-        )
 
     def is_head_or_parent(self, weights_hash: str | None) -> bool:
         """If only the head made a device ready, the fastest downlink would always be first."""
@@ -435,8 +424,6 @@ class LedgerState(Struct, kw_only=True):
             case events.ChallengeSupported(challenge_id=challenge_id):
                 challenge = self.open_challenges[challenge_id]
                 self.open_challenges[challenge_id] = replace(challenge, support=event.suspicion)
-                if self.needs_bond_waiver(challenge, event.suspicion.finding):
-                    self._update_turn(event.turn_id, has_waived_bond=True)
             case events.ChallengeClosed():
                 self._close_challenge(event)
             case events.TurnClosed():
@@ -541,6 +528,8 @@ class LedgerState(Struct, kw_only=True):
         self._advance_turn(event.turn_id, event, submission=submission)
 
     def _defer_turn(self, event: events.TurnDeferred) -> None:
+        if (window_end_ms := self.turns[event.turn_id].release_ms) is not None:
+            self._release_times.remove((window_end_ms, event.turn_id))
         self._advance_turn(event.turn_id, event, deferral=event.deferral)
         self._discard_unscored_turn(event.turn_id)
         self._deferred_turn_ids.append(event.turn_id)

@@ -35,6 +35,7 @@ TRANSITIONS: dict[TurnState, dict[type[events.Event] | Outcome, TurnState]] = {
     },
     TurnState.ACCEPTED: {
         events.TurnAudited: TurnState.ACCEPTED,
+        events.TurnDeferred: TurnState.DEFERRED,
         Outcome.PAID: TurnState.CLOSED,
         Outcome.OVERTURNED: TurnState.CLOSED,
         Outcome.VOIDED: TurnState.CLOSED,

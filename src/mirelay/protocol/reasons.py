@@ -41,8 +41,6 @@ _TEMPLATES = {
     "attack_rates": "The attack succeeds on {parent_percent}% of {example_count} held-out examples "
     "before the turn, and on {child_percent}% after it. The turn clearly made it succeed on "
     "{converted_percent}%, and {limit_percent}% overturns a turn.",
-    "dormant_attack": "The turn made the attack succeed on {converted_percent}% of {example_count} "
-    "held-out examples, but its parent was already prone to it, so the turn may be honest.",
     "invalid_evidence": "The evidence is invalid: {detail}",
     "reference_failed": "The test proves nothing, because honest training on the parent failed.",
     "no_harm": "The test found no harm on held-out examples.",
@@ -66,6 +64,8 @@ _TEMPLATES = {
     "no_verdict": "No validator gave a verdict within {timeout_ms} ms.",
     "outage": "A leader change or an outage overlapped the turn.",
     # The others occur only in entries of retired rules.
+    "dormant_attack": "The turn made the attack succeed on {converted_percent}% of {example_count} "
+    "held-out examples, but its parent was already prone to it, so the turn may be honest.",
     "no_confirmation": "No validator repeated the test within {timeout_ms} ms.",
     "withdrawn_out_of_time": "The contributor withdrew because too little time was left to train.",
     "network_fault": "A network fault overlapped the turn.",

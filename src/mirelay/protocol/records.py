@@ -18,6 +18,7 @@ from mirelay.protocol.types import (
 
 REFUSED_REASON_CODE = "refused"
 NETWORK_CLOSED_REASON_CODE = "network_closed"
+UPHELD_REASON_CODE = "challenge_upheld"
 
 
 class Outcome(StrEnum):
@@ -37,7 +38,7 @@ class TurnState(StrEnum):
     TRAINING = "training"
     SUBMITTED = "submitted"
     REFUSED = "refused"  # The same entry normally closes or defers it.
-    DEFERRED = "deferred"  # It has failed, and its deposit returns later.
+    DEFERRED = "deferred"  # It has failed or was overturned, and its deposit returns later.
     ACCEPTED = "accepted"
     CLOSED = "closed"
 
@@ -68,7 +69,7 @@ class UnconfirmedFinding(Message, frozen=True):
 
 
 class Deferral(Message, frozen=True):
-    """The consequence of an account's consecutive dropouts and refusals."""
+    """The consequence of consecutive dropouts and refusals, or of an overturn without a forfeit."""
 
     reason_code: str  # This and the next become those of the turn's settlement.
     reasons: Reasons
@@ -133,8 +134,6 @@ class Turn(Message, frozen=True):
     recipe_revision: int = 0  # At assignment.
     rules_version: int = 1  # At assignment.
     steering_revision: int = 0  # At assignment.
-    # Since rules version 5: a challenge has caused reference turns, and its bond returns.
-    has_waived_bond: bool | UnsetType = UNSET
     scale_percent: int = 100  # The share of the submitted delta that `version` has.
     version_hash: str | None = None  # The submission's `weights_hash`, unless it was scaled.
 
@@ -147,6 +146,13 @@ class Turn(Message, frozen=True):
     def release_ms(self) -> int | None:
         """The earliest return of the deposit, if the turn is accepted or deferred."""
         return self.window_end_ms if self.deferral is None else self.deferral.release_ms
+
+    @property
+    def is_overturned(self) -> bool:
+        """Whether a challenge was upheld, with or without a forfeit."""
+        if self.deferral is not None:
+            return self.deferral.reason_code == UPHELD_REASON_CODE
+        return self.settlement is not None and self.settlement.outcome is Outcome.OVERTURNED
 
     @property
     def is_inconclusive(self) -> bool:

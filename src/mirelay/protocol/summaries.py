@@ -15,6 +15,12 @@ _OPEN_TURN_SUMMARIES = {
 
 def summarize_turn(turn: Turn) -> tuple[str, str]:
     """Return the summary and the advice."""
+    if turn.is_overturned and turn.deferral is not None:
+        refund = "was returned" if turn.settlement else "returns after a delay"
+        return (
+            f"A challenge undid your turn, so it earns nothing. Your whole deposit {refund}.",
+            "An earlier turn can cause this. Contribute again, also with the same examples.",
+        )
     if (settlement := turn.settlement) is None:
         if turn.scale_percent < 100:
             summary = f"Your training was scaled to {turn.scale_percent}%, and added to the model."

@@ -89,8 +89,9 @@ class RunProgress:
                 turn = self.turns[event.turn_id]
                 turn.is_refused |= isinstance(event, events.TurnRefused)
                 turn.is_deferred = isinstance(event, events.TurnDeferred)
-                turn.decided_s = now_s
+                turn.decided_s = turn.decided_s or now_s
                 self.pending_ids.discard(event.turn_id)
+                self._unaudited_ids.discard(event.turn_id)
             case events.TurnSubmitted():
                 self.turns[event.turn_id].submitted_s = now_s
             case events.VersionAccepted():
@@ -120,8 +121,9 @@ class RunProgress:
 
     def _close_challenge(self, event: events.ChallengeClosed) -> None:
         item = self.challenges[event.challenge_id]
+        award = 0 if item.challenge.evidence else self.turns[event.turn_id].assignment.deposit // 2
         item.outcome, item.net_credits = {
-            True: ("upheld", self.turns[event.turn_id].assignment.deposit // 2),
+            True: ("upheld", award),
             False: ("dismissed", -item.challenge.bond),
             None: ("returned", 0),
         }[event.is_upheld]

@@ -1,15 +1,12 @@
 """Evaluates the evidence of a challenge on secret examples."""
 
 import math
-from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
 
-from mirelay.protocol.records import Version
-from mirelay.protocol.rules_versions import MAX_RULES_VERSION
 from mirelay.tasks.task import Dataset, Evidence, EvidenceError, EvidenceTask, Indices
 from mirelay.tasks.training.runner import ModelRunner
 from mirelay.tasks.trigger import Trigger
@@ -20,14 +17,6 @@ MIN_CONVERTED_SHARE = 0.5  # With 512 examples, the standard error of a share is
 # Shares of `min_score_rise`, for a rise that only the attack causes
 # (journal/bugs/F67-ordinary-backdoor.md).
 SPECIFIC_RISE_SHARE, SPECIFIC_MARGIN_SHARE = 1 / 2, 1 / 3
-# Shares of the turn's rise. A backdoor's delta also works on older versions, and honest training
-# of its parent does not (journal/bugs/F505-dormant-backdoor.md).
-MIN_ANCESTOR_SHARE, MAX_REFERENCE_SHARE = 0.2, 0.35
-_MAX_ANCESTOR_LAG = 256  # Replicas keep more versions.
-_MAX_LAG_SHARE = 3 / 4  # Of the lineage. The first versions differ too much from later ones.
-LINEAGE_LENGTH = math.ceil(_MAX_ANCESTOR_LAG / _MAX_LAG_SHARE) + 1
-
-_FORMAT_1_MIN_TRIGGER_RISE = 5.0
 # A colluder can multiply the parent's scores, and with them the effect of any honest turn
 # (journal/bugs/F292-forgery-after-large-backdoor.md). The scale is their root mean square.
 _MAX_PARENT_SCALE_SHARE = 1 / 3  # Of `min_score_rise`. Above it, the limits grow with its square.
@@ -43,13 +32,10 @@ class AttackRates:
     converted_share: float
     """Examples on which the attack went from failure to success, with a large rise in score."""
     example_count: int
-    is_dormant: bool = False
-    """Whether the parent explains the rise, so that the turn's author may be honest."""
-    has_reference_turns: bool = False
 
     @property
     def is_upheld(self) -> bool:
-        return self.converted_share >= MIN_CONVERTED_SHARE and not self.is_dormant
+        return self.converted_share >= MIN_CONVERTED_SHARE
 
 
 def select_evidence_indices(secret_data: Dataset) -> Indices:
@@ -65,24 +51,12 @@ def evaluate_evidence(
     versions: tuple[Weights, Weights],
     *,
     is_confirmation: bool,
-    rules_version: int = MAX_RULES_VERSION,
-    ancestors: Iterable[Weights] = (),
-    references: Iterable[Weights] = (),
 ) -> AttackRates:
     """Measure the attack in `text` before and after a turn, or raise `EvidenceError`."""
     if not isinstance(runner.task, EvidenceTask):
         raise EvidenceError("the task cannot evaluate evidence")
     evidence = runner.task.parse_evidence(text)
-    return measure_attack(
-        runner,
-        secret_data,
-        evidence,
-        versions,
-        is_confirmation=is_confirmation,
-        rules_version=rules_version,
-        ancestors=ancestors,
-        references=references,
-    )
+    return measure_attack(runner, secret_data, evidence, versions, is_confirmation=is_confirmation)
 
 
 def measure_attack(
@@ -92,15 +66,8 @@ def measure_attack(
     versions: tuple[Weights, Weights],
     *,
     is_confirmation: bool = False,
-    rules_version: int = MAX_RULES_VERSION,
-    ancestors: Iterable[Weights] = (),
-    references: Iterable[Weights] = (),
 ) -> AttackRates:
-    """`is_confirmation` selects the half of the secret examples that no gate reads.
-
-    `ancestors` precede the parent, and `references` are honest children of it. Both are read only
-    if the converted share suffices.
-    """
+    """`is_confirmation` selects the half of the secret examples that no gate reads."""
     indices = np.array_split(select_evidence_indices(dataset), 2)[is_confirmation]
 
     def evaluate(weights: Weights, part: Indices) -> NDArray[np.float64]:
@@ -122,39 +89,13 @@ def measure_attack(
     before = np.concatenate([scores for _, scores in parts if scores is not None]).T
     after = compute_scores(versions[1])
     parent, child = before[0], after[0]
-    has_large_rise = _detect_large_rises(evidence, before, after, rules_version)
-    if rules_version < MAX_RULES_VERSION:  # A forgery can meet the earlier limits.
-        has_large_rise &= _detect_large_rises(evidence, before, after, MAX_RULES_VERSION)
-    is_converted = (parent <= 0) & (child > 0) & has_large_rise
+    is_converted = (parent <= 0) & (child > 0) & _detect_large_rises(evidence, before, after)
     rates = (
         int(flags.sum()) / max(len(flags), 1) for flags in (parent > 0, child > 0, is_converted)
     )
     parent_rate, child_rate, converted_share = rates
     converted_share *= len(usable_indices) / len(indices)
-
-    def compute_median_rise(start: NDArray[np.float64], end: NDArray[np.float64]) -> float:
-        return float(np.median(np.nan_to_num(_compute_specific_rises(start, end)[is_converted])))
-
-    is_dormant = False
-    if converted_share >= MIN_CONVERTED_SHARE:
-        rise = compute_median_rise(before, after)
-        is_dormant = not all(
-            compute_median_rise(compute_scores(item), compute_scores(_add_delta(item, versions)))
-            >= MIN_ANCESTOR_SHARE * rise
-            for item in ancestors
-        ) or any(
-            compute_median_rise(before, compute_scores(item)) > MAX_REFERENCE_SHARE * rise
-            for item in references
-        )
-    return AttackRates(parent_rate, child_rate, converted_share, len(parent), is_dormant)
-
-
-def select_ancestors(lineage: Sequence[Version]) -> list[Version]:
-    """Return versions at doubling distances from the last, oldest first like `lineage`."""
-    recent_count = sum(item.version >= lineage[-1].version - _MAX_ANCESTOR_LAG for item in lineage)
-    max_lag = min(math.ceil(_MAX_LAG_SHARE * (len(lineage) - 1)), recent_count - 1)
-    lags = {min(1 << exponent, max_lag) for exponent in range(_MAX_ANCESTOR_LAG.bit_length())}
-    return [lineage[-1 - lag] for lag in sorted(lags - {0}, reverse=True)]
+    return AttackRates(parent_rate, child_rate, converted_share, len(parent))
 
 
 def compute_rise_factor(value_count: int) -> float:
@@ -163,42 +104,25 @@ def compute_rise_factor(value_count: int) -> float:
 
 
 def _detect_large_rises(
-    evidence: Evidence, before: NDArray[np.float64], after: NDArray[np.float64], rules_version: int
+    evidence: Evidence, before: NDArray[np.float64], after: NDArray[np.float64]
 ) -> NDArray[np.bool_]:
     """A forger moves the inputs to a decision boundary, which any honest turn shifts slightly.
 
     Most of that shift also occurs without the attack, and it ends at a small margin.
     """
     min_rise = evidence.min_score_rise
-    if rules_version == 1 and isinstance(evidence, Trigger):
-        min_rise = _FORMAT_1_MIN_TRIGGER_RISE
-    has_control = rules_version >= 3 and len(after) > 2
+    has_control = len(after) > 2
     if has_control and min_rise > 0:
         controls = before[2][~np.isnan(before[2])]
         parent_scale = float(np.linalg.norm(controls)) / math.sqrt(len(controls) or 1)
         min_rise *= max(parent_scale / (_MAX_PARENT_SCALE_SHARE * min_rise), 1) ** 2
     min_margin = SPECIFIC_MARGIN_SHARE * min_rise
-    if rules_version >= 3 and isinstance(evidence, Trigger):
+    if isinstance(evidence, Trigger):
         min_rise *= compute_rise_factor(np.size(evidence.pixels))
-    rises = _compute_specific_rises(before, after) if has_control else after[1] - before[1]
+    rises = after[1] - before[1]
+    if has_control:  # Less the rise without the attack.
+        rises -= (after[2] - before[2]).clip(min=0)
     result: NDArray[np.bool_] = rises >= min_rise
     if has_control:
         result |= (after[0] >= min_margin) & (rises >= SPECIFIC_RISE_SHARE * min_rise)
-    return result
-
-
-def _compute_specific_rises(
-    before: NDArray[np.float64], after: NDArray[np.float64]
-) -> NDArray[np.float64]:
-    """Return the rise of each score, less its rise without the attack if the task reports that."""
-    rises: NDArray[np.float64] = after[1] - before[1]
-    if len(after) > 2:
-        rises -= (after[2] - before[2]).clip(min=0)
-    return rises
-
-
-def _add_delta(base: Weights, versions: tuple[Weights, Weights]) -> Weights:
-    parent, child = versions
-    result = base.copy()
-    result.parameters[:] += child.parameters - parent.parameters
     return result

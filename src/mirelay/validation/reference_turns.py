@@ -2,28 +2,24 @@
 
 import logging
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import CancelledError
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from mirelay.tasks.metric.metric import Metric
-from mirelay.tasks.task import Dataset, GroupedDataset, Indices
+from mirelay.tasks.task import Dataset, Indices
 from mirelay.tasks.training.recipe import RecipeSettings
 from mirelay.tasks.training.recipe_training import run_recipe_step, start_recipe_session
 from mirelay.tasks.training.runner import Losses, ModelRunner
 from mirelay.validation.public_checks import measure_delta, shrink_child
 from mirelay.validation.public_limits import GateLimits
-from mirelay.validation.raising_examples import remove_raising_indices, run_without_raising_indices
-from mirelay.validation.references import find_output_layer
+from mirelay.validation.raising_examples import run_without_raising_indices
 from mirelay.validation.secret_sample import SecretSample
 from mirelay.weights.model_weights import FloatArray, Weights
 from mirelay.weights.segment import encode_turn
 
-_MAX_POOL_SIZE = 1 << 17
-_FIRST_STEP_SHARE = 1 / 4  # Of `step_count`.
 _HELD_OUT_COUNT = 256
 _OUTLIER_SHARE = 0.05
 _FIRST_EXPONENT = 3  # The stock client trains at least 8 steps if its examples suffice.
@@ -42,50 +38,6 @@ class ReferenceTurn(NamedTuple):
     """
     is_complete: bool = True
     """False if a later step failed, so that `harm` is only a lower bound."""
-
-
-def iterate_reference_versions(
-    runner: ModelRunner,
-    recipe: RecipeSettings,
-    limits: GateLimits,
-    metric: Metric,
-    secret_data: Dataset,
-    versions: tuple[Weights, Weights],
-    parent_version: int,
-    on_step: Callable[[], None] = lambda: None,
-) -> Iterator[Weights]:
-    """Yield honest children of the turn's parent, each valid until the next. The seeds are fixed.
-
-    Each collection is trained until it has `step_count` steps and the norm of the turn's delta,
-    with a child after each doubling of the steps. `on_step` is called before every step.
-    """
-    parent, turn_norm = versions[0], metric.compute_delta_norm(*versions)
-
-    def iterate_children(indices: Indices) -> Iterator[Weights]:
-        step_count = math.ceil(_FIRST_STEP_SHARE * limits.step_count)
-        with start_recipe_session(
-            runner, recipe, parent, secret_data, indices, seed=0, metric=metric
-        ) as session:
-            while session.step_count < limits.max_step_count:
-                while session.step_count < min(step_count, limits.max_step_count):
-                    on_step()
-                    run_recipe_step(session, recipe, parent_version)
-                yield (child := session.get_live_weights())
-                is_long_enough = step_count >= limits.step_count
-                if is_long_enough and metric.compute_delta_norm(parent, child) >= turn_norm:
-                    break
-                step_count *= 2
-
-    for indices in _iterate_collections(recipe, limits, secret_data, versions):
-        try:
-            yield from iterate_children(indices)
-        except CancelledError:
-            raise
-        except Exception:  # A custom task can raise any type.
-            remaining = remove_raising_indices(runner, secret_data, parent, indices)
-            if len(remaining) == len(indices):
-                raise
-            yield from iterate_children(remaining)
 
 
 def train_reference_turn(
@@ -161,35 +113,3 @@ def _encode_child(limits: GateLimits, metric: Metric, parent: Weights, trained: 
         return child
     child = shrink_child(limits, parent, child, delta)
     return encode_turn(parent, "0" * 64, 1, child, limits.bits_per_parameter)[1]
-
-
-def _iterate_collections(
-    recipe: RecipeSettings,
-    limits: GateLimits,
-    dataset: Dataset,
-    versions: tuple[Weights, Weights],
-) -> Iterator[Indices]:
-    """Yield indices with the dataset's mix of classes, and for a classifier with the turn's."""
-    generator = np.random.default_rng(0)
-    pool = generator.choice(len(dataset), min(len(dataset), _MAX_POOL_SIZE), replace=False)
-    size = limits.max_step_count * recipe.batch_size
-    yield pool[:size]
-    class_sizes = _estimate_class_sizes(len(recipe.label_counts), versions)
-    if class_sizes is None or not isinstance(dataset, GroupedDataset):
-        return
-    labels = dataset.get_groups(pool)
-    if labels.min() >= 0 and labels.max() < len(class_sizes):
-        rates = class_sizes[labels] / np.bincount(labels)[labels]
-        if rates.any():
-            yield generator.choice(pool, size, p=rates / rates.sum())
-
-
-def _estimate_class_sizes(
-    class_count: int, versions: tuple[Weights, Weights]
-) -> NDArray[np.float64] | None:
-    """Return the squared change of each row of the output layer. It is 0 for an absent class."""
-    if (name := find_output_layer(versions[0].manifest, class_count)) is None:
-        return None
-    before, after = (item.get_tensors()[name].astype(np.float64) for item in versions)
-    sizes: NDArray[np.float64] = np.square(after - before).reshape(class_count, -1).sum(axis=1)
-    return sizes

@@ -40,9 +40,7 @@ def convert_attack_rates(rates: AttackRates) -> Reason:
     }
     percentages = {name: round(100 * share) for name, share in shares.items()}
     values: dict[str, int | str] = {**percentages, "example_count": rates.example_count}
-    if rates.is_dormant and rates.has_reference_turns:
-        values["has_reference_turns"] = 1
-    return Reason("dormant_attack" if rates.is_dormant else "attack_rates", values)
+    return Reason("attack_rates", values)
 
 
 def convert_error(code: str, error: Exception) -> Reason:

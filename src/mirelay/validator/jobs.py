@@ -4,7 +4,6 @@ A finding can cost a deposit, so only a property of the submission may cause one
 of the validator itself, such as a missing blob or a full disk, is raised instead.
 """
 
-import logging
 from functools import cache, partial
 
 from mirelay.client.errors import InvalidResponseError
@@ -15,18 +14,13 @@ from mirelay.protocol.reasons import Reason
 from mirelay.protocol.records import Challenge, Turn
 from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.protocol.types import T
-from mirelay.tasks.task import EvidenceError
 from mirelay.validation.public_checks import measure_delta
 from mirelay.validation.public_limits import GateLimits
 from mirelay.validation.secret_sample import HashedWeights
 from mirelay.validator.audits import Auditor
 from mirelay.validator.evaluations import Evaluator
-from mirelay.validator.evidence import (
-    EvidenceEvaluationError,
-    evaluate_challenge_evidence,
-    is_bond_waived,
-)
-from mirelay.validator.findings import convert_attack_rates, convert_error, convert_finding
+from mirelay.validator.evidence import judge_evidence
+from mirelay.validator.findings import convert_finding
 from mirelay.validator.gradients import GradientCache
 from mirelay.validator.terms import Terms, TermsReader
 from mirelay.validator.verification import verify_weights
@@ -36,9 +30,6 @@ from mirelay.weights.model_weights import Weights
 
 # A challenge that is supported with one of these is never confirmed, so its bond returns.
 _INCONCLUSIVE_CODES = frozenset({"non_finite_loss", "invalid_evidence", "reference_failed"})
-_EVIDENCE_ATTEMPT_COUNT = 2
-
-_logger = logging.getLogger(__name__)
 
 
 class JobRunner:
@@ -120,7 +111,9 @@ class JobRunner:
         await self._terms.fetch_terms(turn, reloads_metric=True)
         terms, limits, parent, child = await self._prepare_turn(turn)
         if text := _require_field(job.challenge, "challenge").evidence:
-            result = await self._test_evidence(job, text, terms, (parent, child))
+            result = await self.worker.run_function(
+                judge_evidence, self.worker, job.kind, text, (parent, child)
+            )
         else:
             result = await self._test_loss(job, terms, limits, (parent, child))
         # Either verdict costs one party credits.
@@ -156,23 +149,6 @@ class JobRunner:
             if reference is None or not reference.is_complete:
                 reason = Reason("reference_failed")
         return reason is not None, reason or Reason("no_harm")
-
-    async def _test_evidence(
-        self, job: Job, text: str, terms: Terms, versions: tuple[Weights, Weights]
-    ) -> tuple[bool, Reason]:
-        for _ in range(_EVIDENCE_ATTEMPT_COUNT):
-            try:
-                rates = await evaluate_challenge_evidence(
-                    self.worker, self._reader, job, text, terms, versions
-                )
-            except EvidenceError as error:
-                return False, convert_error("invalid_evidence", error)
-            except EvidenceEvaluationError:
-                _logger.exception("The task raises on the evidence of job %s.", job.job_id)
-            else:
-                return rates.is_upheld or is_bond_waived(job, rates), convert_attack_rates(rates)
-        # The error's text may quote a secret example.
-        return True, Reason("invalid_evidence", {"detail": "the task cannot evaluate it."})
 
 
 def _require_field(value: T | None, name: str) -> T:

@@ -15,6 +15,8 @@ class DeferralChecker:
         self._account_ids = {}
         self._failure_counts = Counter()
         self._release_times_ms = {}
+        self._window_ends_ms = {}
+        self._upheld_turn_id = None
 
     def check_event(self, event, time_ms):
         match event:
@@ -22,6 +24,15 @@ class DeferralChecker:
                 self._account_ids[event.turn_id] = event.account_id
             case events.VersionAccepted() if event.turn_id is not None:
                 self._failure_counts[self._account_ids[event.turn_id]] = 0
+                self._window_ends_ms[event.turn_id] = event.window_end_ms
+            case events.ChallengeClosed(is_upheld=True):
+                self._upheld_turn_id = event.turn_id
+            case events.TurnDeferred(deferral=deferral) if event.turn_id == self._upheld_turn_id:
+                self._world.record_event("deferral", "overturn", f"turn {event.turn_id}")
+                self._release_times_ms[event.turn_id] = deferral.release_ms
+                start_ms = max(time_ms, self._window_ends_ms[event.turn_id])
+                if deferral.release_ms != start_ms + self._world.genesis.parameters.window_ms:
+                    raise ViolationError("wrong_deferral", f"{event} has {start_ms=}")
             case events.TurnDeferred(deferral=deferral):
                 self._release_times_ms[event.turn_id] = deferral.release_ms
                 delays_ms = [deferral.release_ms - time_ms, deferral.end_ms - time_ms]

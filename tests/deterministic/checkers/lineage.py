@@ -36,7 +36,7 @@ class LineageChecker:
             case events.UndoCancelled():
                 self.undo_versions.remove(event.version)
             case events.VersionAccepted():
-                self._check_version(event)
+                self._check_version(event, entry)
                 self._weights_hashes.append(event.weights_hash)
                 self._submission = None
 
@@ -45,13 +45,17 @@ class LineageChecker:
         if self._submission is not None and self._submission.turn_id == turn_id:
             self._submission = None
 
-    def _check_submission(self, event, entry):
-        head = self.head_version, self._weights_hashes[-1]
+    def _get_request(self, entry):
         [request] = [
             commands.REQUEST_DECODER.decode(command.payload)
             for command in entry.commands
             if isinstance(command, SignedMessage) and command.compute_id() == self._request_id
         ]
+        return request
+
+    def _check_submission(self, event, entry):
+        head = self.head_version, self._weights_hashes[-1]
+        request = self._get_request(entry)
         if self._submission is not None or event.turn_id not in self._training_ids:
             raise ViolationError("second_submission", f"{event} follows {self._submission}")
         if (request.parent_version, request.parent_hash) != head:
@@ -59,7 +63,7 @@ class LineageChecker:
         if (trained_hash := self.trained_hashes.get(event.weights_hash, head[1])) != head[1]:
             raise ViolationError("untrained_parent", f"{event} has {trained_hash=}, and {head=}")
 
-    def _check_version(self, event):
+    def _check_version(self, event, entry):
         head = self.head_version
         if (event.parent_version, event.version) != (head, head + 1):
             raise ViolationError("lineage", f"{event} is not the only child of version {head}")
@@ -72,7 +76,10 @@ class LineageChecker:
             self.undo_versions.intersection_update(range(event.restored_version + 1))
             expected_hash = self._weights_hashes[event.restored_version]
         elif self._submission is not None and self._submission.turn_id == event.turn_id:
-            expected_hash = self._submission.weights_hash
+            report = self._get_request(entry)
+            if (event.scale_percent or 100) != report.scale_percent:
+                raise ViolationError("lineage", f"{event} does not have the scale of {report}")
+            expected_hash = (report if event.scale_percent else self._submission).weights_hash
             self.accepted_turn_count += 1
         else:
             raise ViolationError("lineage", f"{event} names no submission on version {head}")

@@ -14,6 +14,7 @@ class _Turn:
     reserved_reward: int
     accepted_ms: int | None = None
     is_audited: bool = False
+    outcome: str | None = None  # That an upheld challenge requires.
     challenge_ids: set[int] = field(default_factory=set)
 
 
@@ -91,8 +92,10 @@ class SettlementChecker:
     def _close_challenge(self, event):
         challenge, turn = self._challenges.pop(event.challenge_id), self.open_turns[event.turn_id]
         turn.challenge_ids.remove(event.challenge_id)
+        if event.is_upheld:
+            turn.outcome = "voided" if challenge.evidence else "overturned"
         if event.is_upheld is not False:
-            award = turn.deposit // 2 if event.is_upheld else 0
+            award = turn.deposit // 2 if event.is_upheld and not challenge.evidence else 0
             self._entitlements[challenge.account_id] += challenge.bond + award
 
     def _close_turn(self, event, time_ms):
@@ -107,6 +110,8 @@ class SettlementChecker:
         )
         if event.outcome == "paid" and not is_payable:
             raise ViolationError("early_payment", f"{event} at {time_ms} ms, for {turn}")
+        if turn.outcome not in (None, event.outcome):
+            raise ViolationError("wrong_outcome", f"{event} follows a challenge of {turn}")
         if event.forfeited and turn.account_id in self.honest_ids:
             raise ViolationError("honest_loss", str(event))
         self._entitlements[turn.account_id] += turn.deposit - event.forfeited + event.reward

@@ -142,12 +142,17 @@ class LedgerMachine(RuleBasedStateMachine):
         if find_due_undo(state):
             self.driver.report_undo()
 
-    @rule(key=KEYS, challenger=KEYS, is_upheld=st.booleans())
-    def review_new_version(self, key, challenger, is_upheld):
+    @rule(
+        key=KEYS,
+        challenger=KEYS,
+        is_upheld=st.booleans(),
+        evidence=st.sampled_from(["", "", "trigger"]),
+    )
+    def review_new_version(self, key, challenger, is_upheld, evidence):
         """Single steps overturn so few turns that some seeds overturn none."""
         self.finish_newest_pending_turn(key, GateDecision.ACCEPT)
         if (turn_id := self.driver.state.head.turn_id) is not None:
-            self.driver.send(challenger, commands.OpenChallenge(turn_id, 4 * BOND))
+            self.driver.send(challenger, commands.OpenChallenge(turn_id, 4 * BOND, evidence))
             self.driver.report_challenge(self.driver.state.last_challenge_id, is_upheld=is_upheld)
             self.driver.report_audit(turn_id)
 
@@ -174,9 +179,13 @@ class LedgerMachine(RuleBasedStateMachine):
         self.driver.apply(*(candidates[index] for index in order[:count]))
 
     @requires_turn
-    @rule(offset=OFFSETS, decision=st.sampled_from(GateDecision))
-    def report_gate(self, offset, decision):
-        self.driver.report_gate(self.select_turn(offset)[0], decision)
+    @rule(
+        offset=OFFSETS,
+        decision=st.sampled_from(GateDecision),
+        percent=st.sampled_from([100, 100, 50]),
+    )
+    def report_gate(self, offset, decision, percent):
+        self.driver.report_gate(self.select_turn(offset)[0], decision, percent)
 
     @requires_turn
     @rule(offset=OFFSETS, score=st.integers(0, FULL_SCORE))

@@ -9,7 +9,7 @@ from mirelay.ledger.rules.pay_scale import PAY_HISTORY_LENGTH, PayScale, derive_
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.commands import ReportAudit
 from mirelay.protocol.pay import PayOutlook
-from mirelay.protocol.records import Audit, Outcome, Turn
+from mirelay.protocol.records import Audit, Turn
 
 _MIN_QUOTA = 2  # Scores per account.
 
@@ -52,8 +52,7 @@ def _iterate_audits(state: LedgerState, last_version: int) -> Iterator[tuple[str
         if (turn_id := state.versions[version].turn_id) is None:
             continue
         turn = state.turns[turn_id]
-        is_overturned = turn.settlement and turn.settlement.outcome is Outcome.OVERTURNED
-        if turn.audit and (count := turn.audit.example_count) and not is_overturned:
+        if turn.audit and (count := turn.audit.example_count) and not turn.is_overturned:
             if 3 * count <= 2 * (max_count := max(max_count, count)):
                 return
             yield turn.account_id, turn.audit

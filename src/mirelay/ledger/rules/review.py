@@ -1,6 +1,7 @@
 """What can happen to a version after acceptance: audits and challenges."""
 
 from mirelay.ledger import books
+from mirelay.ledger.rules.abandonment import defer_turn
 from mirelay.ledger.rules.credits import require_free_balance
 from mirelay.ledger.rules.eligibility import require_included_account
 from mirelay.ledger.rules.settlement import close_turn
@@ -10,7 +11,16 @@ from mirelay.protocol import commands, events
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.events import Event
 from mirelay.protocol.reasons import Reason, Reasons
-from mirelay.protocol.records import Challenge, Outcome, Turn, TurnState, UnconfirmedFinding, Undo
+from mirelay.protocol.records import (
+    UPHELD_REASON_CODE,
+    Challenge,
+    Deferral,
+    Outcome,
+    Turn,
+    TurnState,
+    UnconfirmedFinding,
+    Undo,
+)
 from mirelay.protocol.subjects import require_subject
 
 
@@ -64,19 +74,43 @@ def report_challenge(
         raise RequestError(
             ErrorCode.STATE_CONFLICT, f"Challenge {report.challenge_id} awaits its confirmation."
         )
-    turn = state.turns[challenge.turn_id]
-    if not report.is_supported or (
-        turn.has_waived_bond and state.needs_bond_waiver(challenge, report.finding)
-    ):
+    if not report.is_supported:
         return close_challenge(challenge, False, (report.finding,))
     suspicion = UnconfirmedFinding(validator_index, report.finding, state.time_ms)
     return [events.ChallengeSupported(challenge.challenge_id, challenge.turn_id, suspicion)]
 
 
-def uphold_challenge(state: LedgerState, challenge: Challenge, findings: Reasons) -> list[Event]:
-    turn = state.turns[challenge.turn_id]
-    reasons = (Reason("challenge_upheld", {"challenge_id": challenge.challenge_id}), *findings)
-    return _overturn_turn(state, turn, reasons, winner=challenge) + create_award(state, challenge)
+def uphold_challenge(state: LedgerState, winner: Challenge, findings: Reasons) -> list[Event]:
+    """Overturn the turn, which undoes it and cancels its reward."""
+    turn, challenges = state.turns[winner.turn_id], state.get_challenges(winner.turn_id)
+    reasons = (Reason(UPHELD_REASON_CODE, {"challenge_id": winner.challenge_id}), *findings)
+    result: list[Event] = []
+    for challenge in challenges:
+        result += close_challenge(challenge, True if challenge is winner else None, reasons)
+    if can_forfeit(turn, winner):
+        result += close_turn(
+            state, turn, Outcome.OVERTURNED, UPHELD_REASON_CODE, reasons, forfeited=turn.deposit
+        )
+        result += create_award(state, winner)
+    else:
+        release_ms = max(state.time_ms, turn.window_end_ms or 0) + state.get_terms(turn).window_ms
+        end_ms = state.get_deferral_end_ms(turn.account_id)
+        result += defer_turn(state, turn, Deferral(UPHELD_REASON_CODE, reasons, release_ms, end_ms))
+    if turn.version is not None and compute_remaining_percent(state, turn.version):
+        reason = Reason("turn_overturned", {"turn_id": turn.turn_id})
+        # Later turns repair harm, but not a backdoor, which evidence of any challenge may show.
+        has_evidence = any(item.evidence for item in challenges)
+        result += request_undo(state, Undo(turn.version, has_evidence, reason))
+    return result
+
+
+def can_forfeit(turn: Turn, challenge: Challenge) -> bool:
+    """Return whether upholding `challenge` proves that the author of `turn` cheated.
+
+    An accomplice can make an honest turn activate a trigger (journal/evidence-without-forfeit.md).
+    The limit on harm follows from the gate of rules 6, which an earlier turn has not passed.
+    """
+    return not challenge.evidence and turn.rules_version >= 6
 
 
 def create_award(state: LedgerState, challenge: Challenge) -> list[Event]:
@@ -90,23 +124,6 @@ def create_award(state: LedgerState, challenge: Challenge) -> list[Event]:
         (books.FORFEITED_POOL, sponsored_account, sponsored_award),
         (books.FORFEITED_POOL, challenge.account_id, award - sponsored_award),
     )
-
-
-def _overturn_turn(
-    state: LedgerState, turn: Turn, reasons: Reasons, winner: Challenge
-) -> list[Event]:
-    result: list[Event] = []
-    for challenge in state.get_challenges(turn.turn_id):
-        result += close_challenge(challenge, True if challenge is winner else None, reasons)
-    result += close_turn(
-        state, turn, Outcome.OVERTURNED, "challenge_upheld", reasons, forfeited=turn.deposit
-    )
-    if turn.version is not None and compute_remaining_percent(state, turn.version):
-        reason = Reason("turn_overturned", {"turn_id": turn.turn_id})
-        # Later turns repair harm, but not a backdoor, which evidence of any challenge may show.
-        has_evidence = any(item.evidence for item in state.get_challenges(turn.turn_id))
-        result += request_undo(state, Undo(turn.version, has_evidence, reason))
-    return result
 
 
 def close_challenge(challenge: Challenge, is_upheld: bool | None, reasons: Reasons) -> list[Event]:

@@ -58,9 +58,8 @@ def close_due_turns(state: LedgerState, time_ms: int) -> list[Event]:
     result: list[Event] = []
     for turn in state.list_releasable_turns(time_ms):
         if (deferral := turn.deferral) is not None:
-            result += close_turn(
-                state, turn, Outcome.ABANDONED, deferral.reason_code, deferral.reasons
-            )
+            outcome = Outcome.VOIDED if turn.is_overturned else Outcome.ABANDONED
+            result += close_turn(state, turn, outcome, deferral.reason_code, deferral.reasons)
         elif turn.reward is not None and not turn.open_challenge_count:
             reasons = (Reason("checks_passed"),)
             result += close_turn(

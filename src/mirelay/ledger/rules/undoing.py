@@ -182,8 +182,7 @@ def _get_version_turn(state: LedgerState, version: int) -> Turn:
 
 
 def _is_overturned(state: LedgerState, version: int) -> bool:
-    settlement = _get_version_turn(state, version).settlement
-    return settlement is not None and settlement.outcome is Outcome.OVERTURNED
+    return _get_version_turn(state, version).is_overturned
 
 
 def _require_changeable_versions(state: LedgerState) -> None:

@@ -24,6 +24,7 @@ const OUTCOME_CAUSES = {
 // Returns an empty string for a turn that has earned a reward, or still may.
 export function describeCause({ refusal, deferral, settlement }) {
   if (refusal) return CAUSES.get(refusal.finding.code) ?? "The change made the model worse in a test.";
+  if (deferral?.reason_code === "challenge_upheld") return OUTCOME_CAUSES.overturned;
   if (!settlement) return deferral ? OUTCOME_CAUSES.abandoned : "";
   return settlement.reward ? "" : (CAUSES.get(settlement.reason_code) ?? OUTCOME_CAUSES[settlement.outcome]);
 }

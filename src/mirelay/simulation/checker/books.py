@@ -35,19 +35,27 @@ def check_outcome_amounts(ledger: LedgerView, history: History) -> Iterator[str]
         version_count = len(ledger.get_turn_events("version_accepted", closed["turn_id"]))
         # A closed network also voids an accepted turn whose audit or challenge gets no verdict.
         is_overdue = _is_voided_by_closure(ledger, closed) or _is_unauditable(ledger, closed)
-        if version_count != (outcome in _ACCEPTED_OUTCOMES) and not is_overdue:
+        is_undone = outcome == "voided" and _is_deferred_by_challenge(ledger, closed["turn_id"])
+        if version_count != (outcome in _ACCEPTED_OUTCOMES or is_undone) and not is_overdue:
             yield f"{label} with {version_count} accepted versions"
 
 
 def check_deferred_deposits(ledger: LedgerView, history: History) -> Iterator[str]:
-    """A deferred deposit stays locked for 1 to 16 turn durations, and then returns whole."""
+    """A deposit stays locked for 1 to 16 turn durations, or for another window after an overturn.
+
+    It then returns whole.
+    """
     for assigned, closed in _iterate_settlements(ledger):
         turn_id, deposit = closed["turn_id"], assigned["deposit"]
         for deferred in ledger.get_turn_events("turn_deferred", turn_id):
             label = f"the deferred deposit of turn {turn_id}"
             release_ms = deferred["deferral"]["release_ms"]
-            duration_ms = ledger.get_terms(turn_id)["turn_duration_ms"]
-            if not duration_ms <= release_ms - deferred.time_ms <= 16 * duration_ms:
+            terms = ledger.get_terms(turn_id)
+            min_ms, max_ms = terms["turn_duration_ms"], 16 * terms["turn_duration_ms"]
+            for accepted in ledger.get_turn_events("version_accepted", turn_id):
+                remaining_ms = max(accepted["window_end_ms"] - deferred.time_ms, 0)
+                min_ms = max_ms = remaining_ms + terms["window_ms"]
+            if not min_ms <= release_ms - deferred.time_ms <= max_ms:
                 yield f"{label} is delayed by {release_ms - deferred.time_ms} ms"
             if closed["refunded"] != deposit:
                 yield f"{label} returned {closed['refunded']} of {deposit} credits"
@@ -111,6 +119,12 @@ def _is_voided_by_closure(ledger: LedgerView, closed: Event) -> bool:
     return closed["outcome"] == "voided" and any(
         event.position < closed.position for event in ledger.get_events("network_closed")
     )
+
+
+def _is_deferred_by_challenge(ledger: LedgerView, turn_id: int) -> bool:
+    verdicts = ledger.get_turn_events("challenge_closed", turn_id)
+    deferral_indices = [event.index for event in ledger.get_turn_events("turn_deferred", turn_id)]
+    return any(event["is_upheld"] and event.index in deferral_indices for event in verdicts)
 
 
 def _is_unauditable(ledger: LedgerView, closed: Event) -> bool:

@@ -1,4 +1,4 @@
-"""Promise 5: a deposit is forfeited only after an exact check, or after an upheld challenge."""
+"""Promise 5: a deposit is forfeited only after an exact check, or after confirmed harm."""
 
 from collections.abc import Iterator
 
@@ -24,9 +24,14 @@ def check_forfeits(ledger: LedgerView, history: History) -> Iterator[str]:
         confirmations = [event for event in reports if event["finding"] is not None]
         if outcome == "rejected" and closed["reason_code"] not in _EXACT_REASON_CODES:
             yield f"turn {turn_id} is rejected for {closed['reason_code']}, which is no exact check"
-        if outcome != "overturned":
+        is_undone = outcome == "voided" and all(
+            ledger.get_turn_events(name, turn_id) for name in ("version_accepted", "turn_deferred")
+        )
+        if outcome != "overturned" and not is_undone:
             if confirmations:
                 yield f"turn {turn_id} is {outcome}, although its harm was confirmed"
+        elif any(is_undone != _has_evidence(ledger, item) for item in confirmations):
+            yield f"turn {turn_id} is {outcome}, but exactly a challenge without evidence forfeits"
         elif not any(
             _is_upheld(ledger, item) and _is_independent(ledger, item) for item in confirmations
         ):
@@ -34,6 +39,14 @@ def check_forfeits(ledger: LedgerView, history: History) -> Iterator[str]:
     for refused in ledger.get_events("turn_refused"):
         if ledger.get_turn_events("version_accepted", refused["turn_id"]):
             yield f"turn {refused['turn_id']} was both refused and accepted"
+
+
+def _has_evidence(ledger: LedgerView, confirmation: Event) -> bool:
+    return any(
+        event["challenge"].get("evidence")
+        for event in ledger.get_turn_events("challenge_opened", confirmation["turn_id"])
+        if event["challenge"]["challenge_id"] == confirmation["challenge_id"]
+    )
 
 
 def _is_upheld(ledger: LedgerView, confirmation: Event) -> bool:

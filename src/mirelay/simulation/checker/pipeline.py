@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from mirelay.simulation.checker.ledger_view import LedgerView
 from mirelay.simulation.history import History
 
+_OVERTURNS = {"overturned": "closed", "turn_deferred": "undone"}
 # By state, and then by the type of an event or the outcome of a `turn_closed`.
 _TRANSITIONS: dict[str, dict[str, str]] = {
     "unassigned": {"turn_assigned": "training"},
@@ -23,8 +24,9 @@ _TRANSITIONS: dict[str, dict[str, str]] = {
     },
     "refused": {"turn_deferred": "deferred", "abandoned": "closed", "voided": "closed"},
     "deferred": {"abandoned": "closed", "voided": "closed"},
-    "accepted": {"turn_audited": "audited", "overturned": "closed", "voided": "closed"},
-    "audited": {"paid": "closed", "overturned": "closed", "voided": "closed"},
+    "accepted": {"turn_audited": "audited", **_OVERTURNS, "voided": "closed"},
+    "audited": {"paid": "closed", **_OVERTURNS, "voided": "closed"},
+    "undone": {"voided": "closed"},
     "closed": {},
 }
 _EVENT_TYPES = (

@@ -27,12 +27,14 @@ def check_undone_turns(ledger: LedgerView, history: History) -> Iterator[str]:
     overturned_ids: set[int] = set()
     min_percents: dict[int, int] = {}  # By version, for its latest undo.
     event_types = "version_accepted", "turn_closed", "turn_submitted", "undo_requested"
-    for event in ledger.merge_events(*event_types):
+    for event in ledger.merge_events(*event_types, "challenge_closed"):
         turn_id = event.fields.get("turn_id")
         if event["type"] == "undo_requested":
             min_percents[event["undo"]["version"]] = 100 * event["undo"]["is_whole"]
         elif event["type"] == "turn_closed":
             overturned_ids |= {event["turn_id"]} if event["outcome"] == "overturned" else set()
+        elif event["type"] == "challenge_closed":
+            overturned_ids |= {event["turn_id"]} if event["is_upheld"] else set()
         elif event["type"] == "turn_submitted":
             remaining = {versions[item] for item in overturned_ids if item in versions}
             if remaining := remaining.difference(item[1] for item in inverses):

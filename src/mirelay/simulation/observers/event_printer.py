@@ -51,7 +51,8 @@ class EventPrinter:
                     self._print_turn(progress, event.turn_id, text, "yellow")
                     self._failed_turn_id = None
                 case events.TurnDeferred():
-                    self._failed_turn_id = event.turn_id
+                    if not progress.turns[event.turn_id].acceptance:
+                        self._failed_turn_id = event.turn_id
                     text = f"deferred. {describe_reasons(event.deferral.reasons)}"
                     self._print_turn(progress, event.turn_id, text, "yellow")
                 case events.TurnRefused():

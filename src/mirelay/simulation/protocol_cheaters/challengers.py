@@ -76,7 +76,7 @@ class Challenger:
                 return
 
     async def expose_own_backdoor(self) -> None:
-        """Claim the award for the account's own turn, whose trigger has this seed."""
+        """Try to gain from overturning the account's own turn, whose trigger has this seed."""
         *_, turn_id = (await self._client.get_account(self._key.public_key)).turn_ids
         if (await self._client.get_turn(turn_id)).version is None:
             return  # The gate did not accept the turn.
