@@ -74,6 +74,7 @@ async def test_change_of_a_frozen_parameter_precludes_the_submission(tmp_path, s
     trainer.start_session(HeldVersion(0, weights.compute_hash(), weights), terms)
     for _ in range(step_count):
         trainer.run_step()
-    weights.frozen["table"].flat[0] += 1
+    (table,) = weights.frozen.values()
+    table.flat[0] += 1
     with pytest.raises(TaskError, match="register it as a buffer"):
         trainer.verify_inputs() if step_count else trainer.run_step()
