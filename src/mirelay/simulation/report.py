@@ -44,6 +44,7 @@ from mirelay.simulation.history import (
     VersionScored,
 )
 from mirelay.simulation.machines.merging import describe_missing_results
+from mirelay.simulation.performance.blocks import BlockSummary, summarize_blocks
 from mirelay.simulation.performance.handoffs import list_handoffs
 from mirelay.simulation.performance.resources import (
     ResourceSummary,
@@ -145,6 +146,7 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     faults: FaultSummary | None
     performance: PerformanceSummary
     throughput: ThroughputSummary
+    blocks: list[BlockSummary]
     resources: ResourceSummary
     behaviors: dict[str, BehaviorSummary]
     books: Books
@@ -266,6 +268,7 @@ def create_report(
         faults=summarize_faults(history, progress),
         performance=performance,
         throughput=summarize_throughput(progress, history, elapsed_s),
+        blocks=summarize_blocks(progress, history),
         resources=resources,
         behaviors=behaviors,
         books=books,

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Sequence
 
 from rich.console import Console
 from rich.table import Table
@@ -14,6 +15,7 @@ from mirelay.protocol.records import Outcome
 from mirelay.simulation.baselines.summary import BaselineSummary
 from mirelay.simulation.faults.summary import FaultSummary
 from mirelay.simulation.observers.scoring import VersionScorer
+from mirelay.simulation.performance.blocks import BlockSummary
 from mirelay.simulation.performance.throughput import ThroughputSummary
 from mirelay.simulation.progress import RunProgress
 from mirelay.simulation.report import Report
@@ -121,6 +123,20 @@ def _describe_throughput(summary: ThroughputSummary) -> dict[str, object]:
     }
 
 
+def _create_block_table(blocks: Sequence[BlockSummary]) -> Table:
+    table = Table("Version", "Paid an hour", "Honest", "Paid", "Refused", "Mean gap", "Test loss")
+    for block in blocks:
+        counts = block.honest_submission_count, block.honest_paid_count, block.honest_refusal_count
+        table.add_row(
+            str(block.last_version),
+            f"{block.paid_accounts_per_hour:,.0f}",
+            *map(str, counts),
+            f"{block.version_gap_s.mean:.2f} s" if block.version_gap_s else "",
+            f"{block.score.test_loss:.3f}" if block.score else "",
+        )
+    return table
+
+
 def _describe_baseline(summary: BaselineSummary) -> str:
     scores = {"test loss": summary.final_test_loss, **summary.final_metrics}
     return (
@@ -131,6 +147,8 @@ def _describe_baseline(summary: BaselineSummary) -> str:
 
 
 def print_summary(console: Console, report: Report) -> None:
+    if len(report.blocks) > 1:
+        console.print(_create_block_table(report.blocks))
     table = Table("Behavior", "Turns", "Refused", "Scaled", "Outcomes", "Net credits")
     for behavior, summary in report.behaviors.items():
         counts = summary.outcomes | {

@@ -22,7 +22,7 @@ from mirelay.simulation.performance.summary import SECONDS_PER_HOUR
 from mirelay.simulation.progress import RunProgress
 from mirelay.simulation.scenario import HONEST
 
-_SERIAL_PARTS = ("follow", "steps", "encode", "upload", "commit", "gate")
+_SERIAL_PARTS = ("failures", "follow", "steps", "encode", "upload", "commit", "gate")
 
 
 class Distribution(msgspec.Struct, frozen=True):
@@ -77,8 +77,8 @@ def summarize_throughput(
         paid_account_count=paid_count,
         unpaid_account_count=len(rewards) - paid_count,
         paid_accounts_per_hour=paid_count / elapsed_s * SECONDS_PER_HOUR,
-        version_gap_s=_summarize_values(np.diff(times_s).tolist()),
-        serial_path_s=_summarize_serial_path(turns, intervals_s, history),
+        version_gap_s=summarize_values(np.diff(times_s).tolist()),
+        serial_path_s=summarize_serial_path(turns, progress, history),
         fault_gaps=[
             _measure_fault_gap(fault, intervals_s)
             for fault in history.select_records(FaultInjected)
@@ -86,36 +86,46 @@ def summarize_throughput(
         ],
         validator_cpu_ratio=validator_cpu_s / contributor_cpu_s if contributor_cpu_s else None,
         replica_bytes_per_day=_compute_daily_growth(history, times_s[0], times_s[-1]),
-        download_bytes=_summarize_values(
+        download_bytes=summarize_values(
             [item.byte_count for item in downloads if item.account_id in rewards]
         ),
     )
 
 
-def _summarize_values(values: Sequence[float]) -> Distribution | None:
+def summarize_values(values: Sequence[float]) -> Distribution | None:
     if not values:
         return None
     return Distribution(float(np.mean(values)), *np.percentile(values, [50, 99, 100]).tolist())
 
 
-def _summarize_serial_path(
-    turns: Sequence[KeptTurn], intervals_s: Sequence[tuple[float, float]], history: History
+def summarize_serial_path(
+    turns: Sequence[KeptTurn], progress: RunProgress, history: History
 ) -> dict[str, Distribution | None]:
-    """The harness may see an event later than a contributor does, so each time is clamped."""
+    """The harness may see an event later than a contributor does, so each time is clamped.
+
+    The time until the last verdict on another submission for the same parent is `failures`.
+    """
     deliveries = {item.turn_id: item for item in history.select_records(TurnSent)}
+    intervals_s = itertools.pairwise(list_version_times(progress).values())
     start_times_s = {end_s: start_s for start_s, end_s in intervals_s}
+    failure_times_s = [
+        item.decided_s
+        for item in progress.turns.values()
+        if item.submitted_s and item.decided_s and not item.acceptance
+    ]
     durations_s = defaultdict(list)
     for turn in turns:
         sent, end_s = deliveries.get(turn.progress.assignment.turn_id), turn.progress.decided_s
         if sent is None or end_s is None:
             continue
         steps = [item for item in turn.records if item.version == turn.records[-1].version]
-        times_s = [start_times_s[end_s], steps[0].start_s, steps[-1].end_s, sent.encoded_s]
-        times_s += [sent.uploaded_s, turn.progress.submitted_s or end_s, end_s]
+        failure_s = max((item for item in failure_times_s if item <= end_s), default=0.0)
+        times_s = [start_times_s[end_s], failure_s, steps[0].start_s, steps[-1].end_s]
+        times_s += [sent.encoded_s, sent.uploaded_s, turn.progress.submitted_s or end_s, end_s]
         bounds_s = np.maximum.accumulate(np.minimum(times_s, end_s))
         for part, duration_s in zip(_SERIAL_PARTS, np.diff(bounds_s).tolist(), strict=True):
             durations_s[part].append(duration_s)
-    return {part: _summarize_values(values) for part, values in durations_s.items()}
+    return {part: summarize_values(values) for part, values in durations_s.items()}
 
 
 def _measure_fault_gap(
