@@ -181,6 +181,10 @@ def skip_slot_check():
     return [patch.object(Scheduler, "authorize_submission", lambda self, turn_id: None)]
 
 
+def overtake_strict_barriers():
+    return [patch("mirelay.replica.proposer.is_strict_barrier", lambda payload: False)]
+
+
 def keep_stalling_members():
     return [patch.object(slots.SlotTable, "find_expired_turns", lambda self: [])]
 
@@ -348,6 +352,7 @@ MUTANTS = {
         keep_turns_after_revert,
         forget_reverted_inverses,
         skip_slot_check,
+        overtake_strict_barriers,
         keep_stalling_members,
         charge_abandoned_turns,
         release_deposit_early,

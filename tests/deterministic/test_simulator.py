@@ -45,6 +45,7 @@ def test_random_fault_schedules_keep_every_promise():
         *(f"outcome.{outcome}" for outcome in Outcome),
         *(f"behavior.{behavior}" for behavior in BEHAVIORS),
         *(f"slot.{slot}" for slot in SlotState),
+        *("pipelined.submission", "pipelined.verdict"),
         *("race.one_leader", "race.two_leaders", "race.revert"),
         *("network.delayed_submission", "network.duplicate_submission"),
         *("refusal.stale_parent", "refusal.slot_unavailable", "refusal.segment_missing"),

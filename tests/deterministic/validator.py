@@ -31,6 +31,7 @@ class Validator(Client):
         self._index = index
         self._job_id = None
         world.event_listeners.append(self._observe_event)
+        world.moment_listeners.append(self._observe_moment)
         self._run_timer()
 
     def _run_timer(self):
@@ -41,6 +42,10 @@ class Validator(Client):
         """Stand in for the long poll."""
         if isinstance(event, _JOB_EVENTS):
             self.world.schedule_event(self.world.draw_delay(), self._poll_jobs)
+
+    def _observe_moment(self, moment, _machine):
+        if moment == "submission_proposed":
+            self.world.schedule_event(self.world.draw_delay() // 4, self._poll_jobs)
 
     def _poll_jobs(self):
         world, job_id = self.world, self._job_id

@@ -12,6 +12,8 @@ from mirelay.protocol.types import BlobReference
 from mirelay.replica.blobs.inventory import BlobInventory, NamedBlob
 from mirelay.replica.blobs.retention import list_entry_names
 
+_MAX_MERGED_ENTRY_COUNT = 2  # A submission and its verdict.
+
 
 class AppendFilter:
     """Holds at most one request: the newest one that was truncated."""
@@ -35,6 +37,16 @@ class AppendFilter:
 
     def truncate_request(self, request: AppendRequest, last_index: int) -> AppendRequest:
         """Return `request` up to its first entry with an absent blob, and hold the request."""
+        held = self._request
+        if held is not None and request.previous_index > last_index and _continues(request, held):
+            # A rejection would make the leader send both again, which costs a round trip.
+            request = replace(
+                request,
+                previous_index=held.previous_index,
+                previous_term=held.previous_term,
+                previous_digest=held.previous_digest,
+                entries=held.entries + request.entries,
+            )
         if request.previous_index > last_index:
             # The node rejects it. It must not displace the held request that precedes it.
             return replace(request, entries=())
@@ -68,3 +80,12 @@ class AppendFilter:
 
     def _clear_request(self) -> None:
         self._request, self._entry_names, self._last_names, self.held_blobs = None, {}, {}, []
+
+
+def _continues(request: AppendRequest, held: AppendRequest) -> bool:
+    """Whether both are consecutive batches of one leader, which together have few entries."""
+    return (
+        (request.term, request.boot_nonce) == (held.term, held.boot_nonce)
+        and request.previous_index == held.entries[-1].index
+        and len(held.entries) + len(request.entries) <= _MAX_MERGED_ENTRY_COUNT
+    )

@@ -25,6 +25,7 @@ from mirelay.protocol.reasons import Reason
 from mirelay.protocol.records import Receipt
 from mirelay.protocol.signing import SignedMessage
 from mirelay.replica.blobs.inventory import BlobInventory
+from mirelay.replica.disk.commit_index import is_strict_barrier
 from mirelay.replica.entry_reader import EntryReader
 from mirelay.replica.log_entries import decode_operation
 from mirelay.replica.refused_requests import RefusedRequests
@@ -57,6 +58,9 @@ _ACCOUNT_EVENTS = {
     events.CreditsWithdrawn,
 }
 
+# The next version waits for these.
+_HANDOFF_REQUEST_TYPES = ("submit_turn", "report_gate")
+
 RequestOutcome = tuple[str, Receipt | RequestError]
 
 
@@ -71,7 +75,9 @@ class Proposer:
 
     Requests are checked against the committed state, so a refusal never reveals an uncommitted one.
     Entries are decided on a fork that includes their uncommitted predecessors. An entry with more
-    than `_ACCOUNT_EVENTS` is a barrier: nothing is planned or proposed until it is applied.
+    than `_ACCOUNT_EVENTS` is a barrier: nothing is planned until it is applied, and only a
+    submission or a gate's verdict is proposed. After a strict barrier, they wait too
+    (journal/pipelined-commits.md).
     """
 
     def __init__(
@@ -98,8 +104,8 @@ class Proposer:
         self._challenge_deadlines_ms: dict[str, int] = {}  # Of timely requests in the queue, by id.
         self._fork: Ledger | None = None
         self._proposed_entries: deque[_ProposedEntry] = deque()  # Those that are not yet applied.
-        self._proposed_ids: dict[str, str] = {}  # Of their requests, by signer.
-        self._barrier_index = 0
+        self._proposed_signers: dict[str, str] = {}  # Of their requests, by request id.
+        self._barrier_index = self._strict_barrier_index = 0
         self._progress_ms: int | None = None
         # Whether ledger time stops until the barrier commits: it starts a challenge window, as
         # an earlier leader's entries may, or a submission waits behind it.
@@ -107,16 +113,16 @@ class Proposer:
 
     @property
     def unresolved_ids(self) -> list[str]:
-        request_ids = [*self._proposed_ids.values(), *self._queue]
+        request_ids = [*self._proposed_signers, *self._queue]
         return [request_id for request_id in request_ids if request_id not in self._state.receipts]
 
     def enqueue_request(self, message: SignedMessage) -> None:
         """Queue a request whose signature is verified, or raise `RequestError`."""
         request_id = message.compute_id()
-        is_proposed = self._proposed_ids.get(message.signer) == request_id
-        if is_proposed and request_id not in self._state.receipts:
+        if request_id in self._proposed_signers and request_id not in self._state.receipts:
             return  # It may commit, so its retry must not be refused.
-        self._check_request(message)
+        if not self._is_early_verdict(message):
+            self._check_request(message)
         operation = decode_operation(message.payload)
         if self._state.index < self._barrier_index:
             self._is_clock_stopped |= operation.type == "submit_turn"
@@ -141,12 +147,17 @@ class Proposer:
         state, proposed = self._state, self._proposed_entries
         while proposed and proposed[0].entry.index <= state.index:
             for message in proposed.popleft().requests:
-                del self._proposed_ids[message.signer]
+                del self._proposed_signers[message.compute_id()]
         if not self._ledger.has_retired_rules:  # No challenge can be opened under those.
             self._advance_clock(now_ms)
         # Consensus appends each `Rejoin` itself, and the fork lacks it.
-        if state.index < self._barrier_index or state.index + len(proposed) < self._node.last_index:
+        if state.index + len(proposed) < self._node.last_index:
             return []
+        refusals: list[RequestOutcome] = []
+        if state.index < self._barrier_index:
+            self._propose_handoff_request(now_ms, refusals)
+            return refusals
+        self.scheduler.jobs.proposed_turn = None
         if (last := self._ledger.last_entry).rules_version == 1:
             body = self._entry_reader.create_upgrade_body(last.index + 1, is_restored=is_restored)
             self._node.propose(body)
@@ -165,6 +176,36 @@ class Proposer:
             entry = self._decide_entry(voids, batch, planned, refusals)
             self._propose_entry(_ProposedEntry(entry, batch, now_ms))
         return refusals
+
+    def _propose_handoff_request(self, now_ms: int, refusals: list[RequestOutcome]) -> None:
+        """Propose one that the fork admits. Every refusal waits until the barrier is applied."""
+        is_blocked = self._state.index < self._strict_barrier_index
+        if is_blocked or self._ledger.has_retired_rules or self._is_commit_stalled(now_ms):
+            return
+        for request_id, message in self._queue.items():
+            if not self._is_priority_signer(message.signer):
+                return  # These signers are at the front of the queue.
+            if decode_operation(message.payload).type not in _HANDOFF_REQUEST_TYPES:
+                continue
+            fork = self._fork = self._fork or self._create_fork()
+            try:
+                decide_command(fork.state, message)
+                if not self._is_early_verdict(message):
+                    self._check_request(message)
+            except RequestError:
+                continue
+            del self._queue[request_id]
+            entry = self._decide_entry([], batch := [message], [], refusals)
+            return self._propose_entry(_ProposedEntry(entry, batch, now_ms))
+
+    def _is_early_verdict(self, message: SignedMessage) -> bool:
+        """Whether `message` may judge a submission that the committed state still lacks."""
+        return (
+            self.scheduler.jobs.proposed_turn is not None
+            and self._state.submitted_turn is None
+            and decode_operation(message.payload).type == "report_gate"
+            and self._state.is_operator_or_validator(message.signer)
+        )
 
     def _propose_upgrade(self, now_ms: int) -> None:
         """A replica of an earlier release exits at this entry, so a majority must support it."""
@@ -250,12 +291,16 @@ class Proposer:
         entry, requests = proposed.entry, proposed.requests
         self._node.propose(entry.body)
         self._proposed_entries.append(proposed)
-        self._proposed_ids |= {message.signer: message.compute_id() for message in requests}
+        self._proposed_signers |= {message.compute_id(): message.signer for message in requests}
         has_only_account_events = _ACCOUNT_EVENTS.issuperset(map(type, entry.events))
         if len(entry.commands) > len(requests) or not has_only_account_events:
             self._barrier_index = entry.index
             operations = [decode_operation(message.payload) for message in requests]
             self._is_clock_stopped = any(item.type == "report_gate" for item in operations)
+        if is_strict_barrier(entry.body):
+            self._strict_barrier_index = entry.index
+        if self._fork is not None and events.TurnSubmitted in map(type, entry.events):
+            self.scheduler.jobs.proposed_turn = self._fork.state.submitted_turn
 
     def _create_fork(self) -> Ledger:
         fork = self._ledger.fork()
@@ -271,7 +316,7 @@ class Proposer:
         elapsed_ms = now_ms - self._proposed_entries[-1].proposed_ms
         first_request = next(iter(self._queue.values()))
         is_ready = elapsed_ms >= _BATCH_INTERVAL_MS or len(self._queue) >= _MAX_BATCH_LENGTH
-        has_capacity = len(self._proposed_ids) + _MAX_BATCH_LENGTH <= _MAX_UNCOMMITTED_REQUESTS
+        has_capacity = len(self._proposed_signers) + _MAX_BATCH_LENGTH <= _MAX_UNCOMMITTED_REQUESTS
         return (is_ready and has_capacity) or self._is_priority_signer(first_request.signer)
 
     def _is_priority_signer(self, signer: str) -> bool:
@@ -317,7 +362,7 @@ class Proposer:
         """A signer has one uncommitted request, so that it cannot fill entries with conflicts."""
         batch: list[SignedMessage] = []
         refusals: list[RequestOutcome] = []
-        signers = set(self._proposed_ids)
+        signers = set(self._proposed_signers.values())
         for request_id, message in list(self._queue.items()):
             if message.signer in signers:
                 continue

@@ -22,7 +22,7 @@ from mirelay.ledger.state import LedgerState
 from mirelay.protocol.api import MAX_WAIT_MS, Job, JobKind
 from mirelay.protocol.commands import VoidTurn
 from mirelay.protocol.errors import ErrorCode, RequestError
-from mirelay.protocol.records import Challenge, Turn, UnconfirmedFinding
+from mirelay.protocol.records import Challenge, Turn, TurnState, UnconfirmedFinding
 from mirelay.scheduling.job_durations import JobDurations
 
 # The chain waits for a gate, so any validator may take one that stays unclaimed for this long.
@@ -57,6 +57,8 @@ class JobTable:
 
     def __init__(self, state: LedgerState) -> None:
         self._state = state
+        # Its submission is proposed, and may be uncommitted. The gate runs beside that commit.
+        self.proposed_turn: Turn | None = None
         self._job_states: dict[str, _JobState] = {}
         self._last_poll_ms: dict[int, int] = {}
         self._start_ms = self._last_contact_ms = state.time_ms
@@ -214,7 +216,7 @@ class JobTable:
 
     def _update_job_states(self, time_ms: int) -> None:
         previous_states, self._job_states = self._job_states, {}
-        for job in _list_jobs(self._state):
+        for job in _list_jobs(self._state, self.proposed_turn):
             item = previous_states.get(job.job_id)
             if item is None or item.job.undo != job.undo:  # A verdict must name the current terms.
                 item = _JobState(job, time_ms, time_ms)
@@ -271,10 +273,13 @@ def _compute_queue_time_ms(job_state: _JobState, validator_index: int, time_ms: 
     return -math.inf
 
 
-def _list_jobs(state: LedgerState) -> list[Job]:
+def _list_jobs(state: LedgerState, proposed_turn: Turn | None) -> list[Job]:
     """Return the open jobs, in the order that breaks ties of `_compute_queue_time_ms`."""
+    gated_turn = state.submitted_turn
+    if proposed_turn and state.turns[proposed_turn.turn_id].state is TurnState.TRAINING:
+        gated_turn = proposed_turn
     turns_by_kind = {
-        JobKind.GATE: [turn for turn in state.pending_turns if turn.submission],
+        JobKind.GATE: [gated_turn] if gated_turn else [],
         JobKind.AUDIT: state.unaudited_turns,
     }
     jobs = [

@@ -75,6 +75,7 @@ class Scheduler:
             self.calls.account_ids,
             self._assigning_id,
             self.slots.fingerprint,
+            self.jobs.proposed_turn is None,
         )
 
     @property

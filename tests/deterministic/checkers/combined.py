@@ -1,6 +1,7 @@
 """Passes what the replicas do to every checker."""
 
 from mirelay.protocol import events
+from mirelay.replica.disk.commit_index import is_strict_barrier
 from tests.deterministic.checkers.chain import ChainChecker
 from tests.deterministic.checkers.checkpoints import CheckpointChecker
 from tests.deterministic.checkers.deferrals import DeferralChecker
@@ -11,6 +12,7 @@ from tests.deterministic.checkers.retention import RetentionOracle
 from tests.deterministic.checkers.settlement import SettlementChecker
 from tests.deterministic.checkers.slots import SlotChecker
 from tests.deterministic.checkers.snapshots import SnapshotChecker
+from tests.deterministic.checkers.violation import ViolationError
 from tests.deterministic.checkers.windows import WindowChecker
 
 
@@ -57,6 +59,20 @@ class Checker:
                 self._proposals[entry.index, entry.term] = world.now_ms, self.clock.get_allowance()
                 if isinstance(entry.payload, bytes) and b"submit_turn" in entry.payload:
                     world.notify_moment("submission_proposed", machine)
+                if isinstance(entry.payload, bytes) and machine.process.core.proposer is not None:
+                    self._check_predecessors(machine.process.node, entry)
+
+    def _check_predecessors(self, node, entry):
+        """A restart takes `entry` as proof that each strict barrier before it is committed."""
+        for earlier in node.get_entries(min(node.commit_index + 1, entry.index), entry.index):
+            if not isinstance(earlier.payload, bytes):
+                continue
+            if is_strict_barrier(earlier.payload):
+                raise ViolationError("overtaken_barrier", f"{entry.index} after {earlier.index}")
+            if b"turn_submitted" in earlier.payload and b"report_gate" in entry.payload:
+                self._world.record_event("pipelined", "verdict", entry.index)
+            elif b"turn_assigned" in earlier.payload and b"submit_turn" in entry.payload:
+                self._world.record_event("pipelined", "submission", entry.index)
 
     def _check_new_entry(self, process, entry):
         world = self._world

@@ -24,6 +24,7 @@ EXPECTED_VIOLATIONS = {
     "keep_turns_after_revert": "invariant",
     "forget_reverted_inverses": "wrong_undo",
     "skip_slot_check": "wrong_slot",
+    "overtake_strict_barriers": "overtaken_barrier",
     "keep_stalling_members": "no_progress",
     "charge_abandoned_turns": "honest_loss",
     "release_deposit_early": "early_release",

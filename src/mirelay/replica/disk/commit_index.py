@@ -9,18 +9,12 @@ import msgspec
 from mirelay.consensus.log import LogReader
 from mirelay.protocol.entries import GENESIS_INDEX
 
-# A leader proposes nothing after an entry with one of these events until that entry is committed.
-_BARRIER_EVENT_TYPES = {
-    "turn_submitted",
-    "version_accepted",
-    "turn_closed",
-    "turn_deferred",
-    "versions_archived",
-}
+_CONCLUSIVE_EVENT_TYPES = {"version_accepted", "turn_closed", "turn_deferred", "versions_archived"}
 
 
 class _Event(msgspec.Struct):
     type: str
+    outcome: object = None
 
 
 class _Payload(msgspec.Struct):
@@ -40,12 +34,18 @@ def infer_commit_index(log: LogReader, stored_index: int, replica_count: int) ->
     for index in range(last_index, min_index, -1):
         (entry,) = log.get_entries(index, index + 1, max_bytes=0)
         if isinstance(entry.payload, bytes):  # Consensus appends a `Rejoin` at any time.
-            if has_later_proposal and _is_barrier(entry.payload):
+            if has_later_proposal and is_strict_barrier(entry.payload):
                 return index
             has_later_proposal = True
     return min_index
 
 
-def _is_barrier(payload: bytes) -> bool:
+def is_strict_barrier(payload: bytes) -> bool:
+    """Whether a leader proposes nothing after this entry until it is committed.
+
+    That covers every entry that can release a blob. A payment releases none.
+    """
     events = _PAYLOAD_DECODER.decode(payload).events
-    return events is None or any(event.type in _BARRIER_EVENT_TYPES for event in events)
+    return events is None or any(
+        event.type in _CONCLUSIVE_EVENT_TYPES and event.outcome != "paid" for event in events
+    )

@@ -21,7 +21,7 @@ from mirelay.protocol.tls import NodeIdentity, get_peer_identity
 from mirelay.protocol.types import decode_json
 from mirelay.replica.blobs.upload_feed import answer_upload_poll
 from mirelay.replica.runtime import ReplicaRuntime
-from mirelay.replica.serving.http import create_json_response, read_body, wait_until
+from mirelay.replica.serving.http import create_json_response, read_body, wait_for_scheduler
 from mirelay.scheduling.jobs import GATE_RESERVATION_MS
 
 _JOB_POLL_DECODER = LenientDecoder(JobPoll)
@@ -116,7 +116,9 @@ class InternalApi:
 
         # A reservation ends without a change of the ledger.
         for _ in range(MAX_WAIT_MS // GATE_RESERVATION_MS):
-            if poll.job_id or await wait_until(self._runtime, take_job, GATE_RESERVATION_MS):
+            if poll.job_id or await wait_for_scheduler(
+                self._runtime, take_job, GATE_RESERVATION_MS
+            ):
                 break
         return create_json_response(job)
 
