@@ -127,8 +127,8 @@ class BaseClient:
             if error is None or isinstance(error, RequestError):
                 await self._store_announced_replacements()
         finally:
-            self._history.close_marker()
             await self._transport.connections.close()
+            await self._history.close_marker()
 
     async def _store_announced_replacements(self) -> None:
         """A short command ends before `_refresh_members`. A failure must not hide its result."""

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import time
 
 from mirelay.client.checkpoint_file import CheckpointFile, is_newer_checkpoint
 from mirelay.client.checkpoint_marker import CheckpointMarker
@@ -11,7 +10,7 @@ from mirelay.client.errors import HistoryDivergedError
 from mirelay.protocol.checkpoints import LedgerPosition
 from mirelay.protocol.errors import ErrorCode
 
-_URGENT_WRITE_TIMEOUT_S = 0.25
+_FINAL_WRITE_TIMEOUT_S = 0.25
 
 _logger = logging.getLogger(__name__)
 
@@ -21,7 +20,6 @@ class HistoryTracker:
         self.index = min_index
         self._file = checkpoint_file
         self._write: asyncio.Future[OSError | None] | None = None  # The newest one.
-        self._write_start_time = 0.0
         self._has_write_failed = False
         self._marker = checkpoint_file.create_marker() if checkpoint_file else None
         self._marker_creation: asyncio.Future[None] | None = None
@@ -30,7 +28,9 @@ class HistoryTracker:
         self.needs_confirmation = bool(self._marker and self._marker.is_checkpoint_incomplete())
         self.checkpoint = self._written_checkpoint = self._load_stored_checkpoint()
 
-    def close_marker(self) -> None:
+    async def close_marker(self) -> None:
+        if self._write is not None and self._owns_marker:
+            await asyncio.wait([self._write], timeout=_FINAL_WRITE_TIMEOUT_S)
         if self._marker is not None and self._owns_marker:
             self._owns_marker = False
             if self._is_file_complete:
@@ -48,16 +48,17 @@ class HistoryTracker:
     async def record_checkpoint(self, checkpoint: LedgerPosition, *, is_urgent: bool) -> None:
         """Call this before any caller sees the response that `checkpoint` came with.
 
-        With `is_urgent`, a slow, locked or full disk leaves the checkpoint in memory only, which
-        the `CheckpointMarker` then shows.
+        With `is_urgent`, it does not wait for the disk. Until the write has ended, the checkpoint
+        is in memory only, which the `CheckpointMarker` shows.
         """
         if is_urgent and self._marker is not None and not self._owns_marker:
             await self._create_marker(self._marker)
-        if self._file is not None:
-            await self._store_checkpoint(self._file, checkpoint, is_urgent)
+        if self._file is not None and not is_urgent:
+            await self._store_checkpoint(self._file, checkpoint)
         if is_newer_checkpoint(checkpoint, self.checkpoint):
             self.checkpoint = checkpoint
             self.index = max(self.index, checkpoint.ledger_index)
+            self._start_background_write()
         self._update_marker()
 
     def create_divergence_error(self, cause: str) -> HistoryDivergedError:
@@ -68,11 +69,13 @@ class HistoryTracker:
         )
 
     @property
+    def _is_ahead_of_file(self) -> bool:
+        checkpoint = self.checkpoint
+        return checkpoint is not None and is_newer_checkpoint(checkpoint, self._written_checkpoint)
+
+    @property
     def _is_file_complete(self) -> bool:
-        is_ahead = self.checkpoint and is_newer_checkpoint(
-            self.checkpoint, self._written_checkpoint
-        )
-        return not (self.needs_confirmation or is_ahead)
+        return not (self.needs_confirmation or self._is_ahead_of_file)
 
     async def _create_marker(self, marker: CheckpointMarker) -> None:
         """This waits for the disk at the start of the first call, before any deposit is locked."""
@@ -86,30 +89,43 @@ class HistoryTracker:
         if self._marker is not None and self._owns_marker:
             (self._marker.acquire_lock if self._is_file_complete else self._marker.release_lock)()
 
-    async def _store_checkpoint(
-        self, file: CheckpointFile, checkpoint: LedgerPosition, is_urgent: bool
-    ) -> None:
-        """Only one write is in progress, so a disk that hangs occupies only one thread."""
+    async def _store_checkpoint(self, file: CheckpointFile, checkpoint: LedgerPosition) -> None:
         while is_newer_checkpoint(checkpoint, self.checkpoint):
-            previous = write = self._write
-            if write is None or write.done():
-                loop, self._write_start_time = asyncio.get_running_loop(), time.monotonic()
-                write = self._write = loop.run_in_executor(None, self._write_file, file, checkpoint)
-                write.add_done_callback(lambda _: self._update_marker())
-            timeout_s = self._write_start_time + _URGENT_WRITE_TIMEOUT_S - time.monotonic()
-            await asyncio.wait([write], timeout=max(timeout_s, 0) if is_urgent else None)
-            if not write.done():
-                return
-            if write is not previous:
-                if (error := write.result()) and not is_urgent:
-                    raise error
-                if error and not self._has_write_failed:
-                    _logger.warning("Cannot store the newest ledger index: %s", error)
-                self._has_write_failed = error is not None
+            if self._write is not None and not self._write.done():
+                await asyncio.wait([self._write])
+            elif error := await asyncio.shield(self._start_write(file, checkpoint)):
+                raise error
+            else:
                 return
 
+    def _start_background_write(self) -> None:
+        is_idle = self._write is None or self._write.done()
+        checkpoint = self.checkpoint
+        if self._file and checkpoint and is_idle and self._is_ahead_of_file:
+            self._start_write(self._file, checkpoint).add_done_callback(self._log_failure)
+
+    def _start_write(
+        self, file: CheckpointFile, checkpoint: LedgerPosition
+    ) -> asyncio.Future[OSError | None]:
+        """Only one write is in progress, so a disk that hangs occupies only one thread."""
+        loop = asyncio.get_running_loop()
+        self._write = loop.run_in_executor(None, self._write_file, file, checkpoint)
+        self._write.add_done_callback(self._finish_write)
+        return self._write
+
+    def _finish_write(self, write: asyncio.Future[OSError | None]) -> None:
+        if self._owns_marker and not (write.cancelled() or write.exception() or write.result()):
+            self._start_background_write()  # For a response that arrived just before this call.
+        self._update_marker()
+
+    def _log_failure(self, write: asyncio.Future[OSError | None]) -> None:
+        error = None if write.cancelled() else write.exception() or write.result()
+        if error and not self._has_write_failed:
+            _logger.warning("Cannot store the newest ledger index: %s", error)
+        self._has_write_failed = error is not None
+
     def _write_file(self, file: CheckpointFile, checkpoint: LedgerPosition) -> OSError | None:
-        """Also store the checkpoints of urgent responses that did not wait for this write."""
+        """Also store the checkpoints of urgent responses that arrive during this write."""
         try:
             file.advance_checkpoint(checkpoint)
             while self.checkpoint and is_newer_checkpoint(self.checkpoint, checkpoint):
