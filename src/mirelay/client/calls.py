@@ -33,6 +33,7 @@ class ApiCall(Generic[T]):
     headers: Mapping[str, str] = field(default_factory=dict)
     needs_leader: bool = False
     hold_s: float = 0.0  # A replica may hold the request this long, so silence is no failure yet.
+    accepts_push: bool = False  # A reply that the leader pushes on the channel answers this poll.
     min_index: int = 0  # Above the client's own index, this makes the call a long poll.
     # The response can never be outdated, so it stays valid if a concurrent call advances the
     # client's index. Without this, heartbeats would starve every slow download.

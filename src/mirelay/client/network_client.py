@@ -30,7 +30,10 @@ from mirelay.protocol.api import (
     MAX_REQUEST_BYTES,
     MAX_WAIT_MS,
     PACED_RATE_HEADER,
+    PRESENCE_PATH,
     PROBLEMS_PATH,
+    REQUESTS_PATH,
+    SEGMENTS_PATH,
     UPLOAD_HEADER,
     UPLOADS_PATH,
     Account,
@@ -344,7 +347,7 @@ class NetworkClient(BaseClient):
     async def _fetch_receipt(self, message: SignedMessage, timeout_s: float | None) -> Receipt:
         call = ApiCall(
             "POST",
-            "/v1/requests",
+            REQUESTS_PATH,
             create_json_decoder(Receipt),
             create_request=lambda: message,
             needs_leader=True,
@@ -368,6 +371,7 @@ class NetworkClient(BaseClient):
         timeout_s: float | None = None,
         reconnect_delay_s: float | None = None,
         max_hold_s: float = math.inf,
+        accepts_push: bool = False,
     ) -> PresenceReply:
         """Poll the leader. Each attempt calls `create_presence`, as it needs a new sequence.
 
@@ -375,6 +379,8 @@ class NetworkClient(BaseClient):
         can be shorter than the silence timeout, which alone would reveal a change of address.
         Then, and already after `max_hold_s`, the followers forward copies, in case the leader's
         link is slow.
+
+        With `accepts_push`, the leader may have sent the result before this poll arrived.
         """
 
         def create_request() -> SignedMessage:
@@ -386,11 +392,12 @@ class NetworkClient(BaseClient):
 
         call = ApiCall(
             "POST",
-            "/v1/presence",
+            PRESENCE_PATH,
             create_json_decoder(PresenceReply),
             create_request=create_request,
             needs_leader=True,
             hold_s=self.retry_policy.poll_hold_s,
+            accepts_push=accepts_push,
         )
         self.retry_policy.record_poll()
         if reconnect_delay_s is None:
@@ -407,7 +414,7 @@ class NetworkClient(BaseClient):
     ) -> UploadStatus:
         call = ApiCall(
             "PUT",
-            f"/v1/segments?offset={offset}",
+            f"{SEGMENTS_PATH}?offset={offset}",
             create_json_decoder(UploadStatus),
             data=data,
             headers={UPLOAD_HEADER: msgspec.json.encode(declaration).decode()},

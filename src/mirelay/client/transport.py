@@ -1,11 +1,11 @@
-"""Single HTTP exchanges with one replica."""
+"""Single exchanges with one replica, over HTTP or on the channel."""
 
 import asyncio
 import os
 import socket
 import ssl
 import time
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from contextlib import asynccontextmanager
 from dataclasses import replace
 from http import HTTPStatus
@@ -16,6 +16,7 @@ import msgspec
 from yarl import URL
 
 from mirelay.client.calls import ApiCall, Attempt, Observer, Response, StartObserver
+from mirelay.client.channel import Channel
 from mirelay.client.connection_pool import CertifiedResponse, ConnectionPool
 from mirelay.client.errors import InvalidResponseError
 from mirelay.client.history_tracker import HistoryTracker
@@ -23,10 +24,15 @@ from mirelay.client.proxies import find_proxy
 from mirelay.client.retry_policy import RetryPolicy
 from mirelay.protocol.api import (
     INDEX_HEADER,
+    JOBS_PATH,
     MIN_INDEX_HEADER,
+    PRESENCE_PATH,
     PRIORITY_HEADER,
     REPLACEMENTS_HEADER,
+    UNREACHABLE_HEADER,
+    PresenceReply,
 )
+from mirelay.protocol.channel import CHANNEL_ROUTES, MAX_BODY_BYTES
 from mirelay.protocol.checkpoints import CHECKPOINT_HEADER, HASH_HEADER, LedgerPosition
 from mirelay.protocol.errors import ErrorBody, ErrorCode, RequestError
 from mirelay.protocol.types import Hash, Positive, T
@@ -105,7 +111,7 @@ class Transport:
             self._start_observer.observe_start(attempt)
         try:
             try:
-                response = await self._send_http_request(
+                response = await self._send_request(
                     call, attempt, proxy, silence_timeout_s, on_progress
                 )
                 result = self._decode_response(call, attempt, response)
@@ -131,6 +137,8 @@ class Transport:
                 if result.code is ErrorCode.HISTORY_DIVERGED:
                     raise self._history.create_divergence_error(result.message)
                 raise RequestError.from_body(result)
+            if call.path in (PRESENCE_PATH, JOBS_PATH) and UNREACHABLE_HEADER not in call.headers:
+                self._open_channel(self.urls[replica_id], proxy, result)
             return result
         except asyncio.CancelledError:
             attempt.failure = "cancelled"
@@ -139,6 +147,19 @@ class Transport:
             attempt.end_time = time.monotonic()
             if self._observer is not None:
                 self._observer(attempt)
+
+    def find_channel(self, replica_id: int) -> Channel | None:
+        is_permitted = self.policy.is_turn_traffic
+        return self.connections.find_channel(self.urls[replica_id]) if is_permitted else None
+
+    def _open_channel(self, url: str, proxy: URL | None, poll_result: object) -> None:
+        """Only the leader gives a priority token, or answers a validator's poll."""
+        headers = {}
+        if isinstance(poll_result, PresenceReply):
+            if poll_result.priority_token is None:
+                return
+            headers[PRIORITY_HEADER] = poll_result.priority_token
+        self.connections.open_channel(url, lambda: self.index, headers=headers, proxy=proxy)
 
     @asynccontextmanager
     async def _start_timeout(self, timeout_s: float) -> AsyncIterator[asyncio.Timeout]:
@@ -149,7 +170,7 @@ class Transport:
             finally:
                 del self._activity_times[timeout]
 
-    async def _send_http_request(
+    async def _send_request(
         self,
         call: ApiCall[T],
         attempt: Attempt,
@@ -164,6 +185,42 @@ class Transport:
         if attempt.request is not None:
             data = msgspec.json.encode(attempt.request)
             headers["Content-Type"] = "application/json"
+        is_channel_request = (
+            call.path.partition("?")[0] in CHANNEL_ROUTES
+            and len(data) <= MAX_BODY_BYTES
+            and UNREACHABLE_HEADER not in headers
+        )
+        if not (is_channel_request and (channel := self.find_channel(attempt.replica_id))):
+            return await self._send_http_request(
+                call, attempt, proxy, headers, data, silence_timeout_s, on_progress
+            )
+        async with self._start_timeout(silence_timeout_s + len(data) / _MIN_UPLOAD_BYTES_PER_S):
+            status, response_headers, body = await channel.send_request(
+                call.method, call.path, headers, data, accepts_push=call.accepts_push
+            )
+        self._read_response_head(call, attempt, status, response_headers)
+        return Response(attempt.replica_id, response_headers, body, channel.peer_certificate)
+
+    def _read_response_head(
+        self, call: ApiCall[T], attempt: Attempt, status: int, headers: Mapping[str, str]
+    ) -> None:
+        attempt.status = status
+        # Without the hash, the index may belong to another history.
+        if HASH_HEADER in headers and not call.is_local:
+            msgspec.convert(headers[HASH_HEADER], Hash)
+            attempt.index = msgspec.convert(headers.get(INDEX_HEADER), Positive, strict=False)
+        self._on_replacement_count(int(headers.get(REPLACEMENTS_HEADER, 0)))
+
+    async def _send_http_request(
+        self,
+        call: ApiCall[T],
+        attempt: Attempt,
+        proxy: URL | None,
+        headers: dict[str, str],
+        data: bytes,
+        silence_timeout_s: float,
+        on_progress: Callable[[int], None],
+    ) -> Response:
         url = self.urls[attempt.replica_id].rstrip("/") + call.path
         body = bytearray()
         async with (
@@ -179,13 +236,7 @@ class Transport:
                 ssl=self.connections.get_ssl_context(self.policy.traffic_class),
             ) as response,
         ):
-            attempt.status = response.status
-            # Without the hash, the index may belong to another history.
-            if HASH_HEADER in response.headers and not call.is_local:
-                msgspec.convert(response.headers[HASH_HEADER], Hash)
-                index_text = response.headers.get(INDEX_HEADER)
-                attempt.index = msgspec.convert(index_text, Positive, strict=False)
-            self._on_replacement_count(int(response.headers.get(REPLACEMENTS_HEADER, 0)))
+            self._read_response_head(call, attempt, response.status, response.headers)
             is_range = call.is_download and response.status == HTTPStatus.PARTIAL_CONTENT
             header_time = self._activity_times[timeout] = time.monotonic()
             async for block in (_iterate_prefix if is_range else iterate_blocks)(response):

@@ -147,7 +147,12 @@ class Contributor(Worker):
             delay_s = (interval_ms + margin_ms) / 1000
         max_hold_s = self._max_hold_s if self.core.needs_heartbeats else math.inf
         return await self.client.send_presence(
-            self.key, self.create_presence, reconnect_delay_s=delay_s, max_hold_s=max_hold_s
+            self.key,
+            self.create_presence,
+            reconnect_delay_s=delay_s,
+            max_hold_s=max_hold_s,
+            accepts_push=self.core.stop_mode
+            is None,  # A stop needs the answer to its announcement.
         )
 
     async def obtain_version(self, version: int) -> None:

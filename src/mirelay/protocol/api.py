@@ -22,6 +22,9 @@ PACED_RATE_HEADER = "Mirelay-Paced-Rate"  # Response: the bytes per second that 
 # Request: a replica that the client cannot reach. If it is the leader, a follower forwards to it.
 UNREACHABLE_HEADER = "Mirelay-Unreachable"
 
+PRESENCE_PATH = "/v1/presence"
+REQUESTS_PATH = "/v1/requests"
+SEGMENTS_PATH = "/v1/segments"
 # The routes that validators call on a replica's internal port.
 JOBS_PATH = "/internal/v1/jobs"
 PROBLEMS_PATH = "/internal/v1/problems"

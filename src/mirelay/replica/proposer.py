@@ -196,7 +196,8 @@ class Proposer:
                 continue
             del self._queue[request_id]
             entry = self._decide_entry([], batch := [message], [], refusals)
-            return self._propose_entry(_ProposedEntry(entry, batch, now_ms))
+            self._propose_entry(_ProposedEntry(entry, batch, now_ms))
+            return
 
     def _is_early_verdict(self, message: SignedMessage) -> bool:
         """Whether `message` may judge a submission that the committed state still lacks."""

@@ -27,8 +27,6 @@ from mirelay.replica.checkpoints import require_checkpoint
 from mirelay.replica.core import ReplicaCore
 from mirelay.replica.rules_support import refuse_retired_rules
 
-REQUESTS_PATH = "/v1/requests"
-PRESENCE_PATH = "/v1/presence"
 PRESENCE_DECODER = msgspec.json.Decoder(api.Presence)
 
 
@@ -49,9 +47,9 @@ def admit_message(
 def precheck_message(network_id: str, path: str, body: bytes) -> list[bytes]:
     """Run the signature checks of a POST in a worker. Return the digests of those that passed."""
     with record_passed_checks() as digests, contextlib.suppress(RequestError):
-        if path == PRESENCE_PATH:
+        if path == api.PRESENCE_PATH:
             _verify_message(network_id, body, Purpose.PRESENCE, PRESENCE_DECODER)
-        elif path == REQUESTS_PATH:
+        elif path == api.REQUESTS_PATH:
             message, request = _verify_message(
                 network_id, body, Purpose.REQUEST, commands.REQUEST_DECODER
             )

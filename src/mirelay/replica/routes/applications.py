@@ -14,6 +14,7 @@ from mirelay.replica.blobs.served_files import ServedFiles
 from mirelay.replica.event_log import log_entries
 from mirelay.replica.routes.averages import create_average_routes
 from mirelay.replica.routes.batches import POLL_BATCH_PATH, REQUEST_BATCH_PATH
+from mirelay.replica.routes.channels import ChannelApi
 from mirelay.replica.routes.dashboard import DashboardApi
 from mirelay.replica.routes.forwarding import Forwarder
 from mirelay.replica.routes.internal import InternalApi
@@ -66,6 +67,7 @@ def create_applications(
         *write_api.routes,
         *presence_api.routes,
         *UploadApi(runtime, blobs, quotas, forwarder).routes,
+        *ChannelApi(runtime.core, quotas).routes,
         *ProbeApi(quotas).routes,
         metrics.route,
     ]

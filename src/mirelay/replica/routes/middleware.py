@@ -6,15 +6,17 @@ from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
 from mirelay.client.public_errors import create_storage_error
-from mirelay.protocol.api import INDEX_HEADER, MIN_INDEX_HEADER, PRIORITY_HEADER
+from mirelay.protocol.api import INDEX_HEADER, MIN_INDEX_HEADER, PRESENCE_PATH, PRIORITY_HEADER
 from mirelay.protocol.checkpoints import CHECKPOINT_HEADER, HASH_HEADER, parse_checkpoint_header
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.replica.checkpoints import refuse_lost_checkpoint, require_checkpoint, require_index
+from mirelay.replica.core import ReplicaCore
 from mirelay.replica.disk.snapshot_database import UnusableSnapshotError
 from mirelay.replica.routes.priority_tokens import find_token_account
 from mirelay.replica.runtime import ReplicaRuntime, get_monotonic_ms
 from mirelay.replica.serving.downloads import Download, create_json_download
 from mirelay.replica.serving.http import (
+    CHANNEL_EXCHANGE,
     CONNECTION,
     create_error_response,
     grant_priority,
@@ -24,7 +26,6 @@ from mirelay.replica.serving.http import (
 from mirelay.replica.serving.pacing import BulkPacer
 from mirelay.replica.serving.quotas import ConcurrencyLimit, Quotas
 from mirelay.replica.serving.relayed_connection import RelayedConnection
-from mirelay.replica.signed_messages import PRESENCE_PATH
 
 MAX_BUFFERED_RESPONSE_BYTES = 32 * 1024
 INVALID_REQUEST_DELAY_S = 1.0
@@ -49,7 +50,10 @@ class ProtocolMiddleware:
                 self._refuse_cut_off_poll(request)
                 await self._require_client_history(request)
                 is_verified = True
-            response = self._add_index(_stream_if_large(await handler(request)), is_verified)
+            response = await handler(request)
+            if CHANNEL_EXCHANGE not in request:
+                response = _stream_if_large(response)
+            add_ledger_position(self._core, response, is_verified=is_verified)
             if isinstance(response, Download):
                 with _acquire_client_quota(request, self._quotas.downloads), response.retention:
                     await _send_download(request, response, self._pacer)
@@ -61,7 +65,9 @@ class ProtocolMiddleware:
             code = _ROUTING_ERROR_CODES.get(error.status, ErrorCode.MALFORMED_REQUEST)
             message = f"{request.method} {request.path[:200]}: {error.reason}."
             response = create_error_response(RequestError(code, message))
-        return self._add_index(self._limit_invalid_requests(request, response), is_verified)
+        response = self._limit_invalid_requests(request, response)
+        add_ledger_position(self._core, response, is_verified=is_verified)
+        return response
 
     @property
     def _is_cut_off(self) -> bool:
@@ -81,18 +87,6 @@ class ProtocolMiddleware:
             state = self._core.get_ledger().state
             if account_id := find_token_account(state, request.headers[PRIORITY_HEADER]):
                 grant_priority(request, account_id)
-
-    def _add_index(self, response: web.StreamResponse, is_verified: bool) -> web.StreamResponse:
-        """A forwarded response keeps the leader's index and hash.
-
-        Clients store the hash, so it is sent only if their checkpoints have been verified.
-        """
-        core = self._core
-        if core.is_serving and not response.prepared and INDEX_HEADER not in response.headers:
-            response.headers[INDEX_HEADER] = str(core.applied_index)
-            if is_verified:
-                response.headers[HASH_HEADER] = core.get_entry_hash(core.applied_index)
-        return response
 
     async def _require_client_history(self, request: web.Request) -> None:
         """Return once the ledger has reached the client's index and contains its checkpoints."""
@@ -143,6 +137,19 @@ class ProtocolMiddleware:
             return response if is_conflict else create_error_response(error)
         self._quotas.invalid_requests.charge_quota(connection.quota_key, 1)
         return response
+
+
+def add_ledger_position(
+    core: ReplicaCore, response: web.StreamResponse, *, is_verified: bool
+) -> None:
+    """A forwarded response keeps the leader's index and hash.
+
+    Clients store the hash, so it is sent only if their checkpoints have been verified.
+    """
+    if core.is_serving and not response.prepared and INDEX_HEADER not in response.headers:
+        response.headers[INDEX_HEADER] = str(core.applied_index)
+        if is_verified:
+            response.headers[HASH_HEADER] = core.get_entry_hash(core.applied_index)
 
 
 def _acquire_client_quota(

@@ -1,5 +1,7 @@
 """The route of signed polls, which the leader answers from its soft state."""
 
+import time
+from collections.abc import AsyncGenerator
 from typing import cast
 
 import aiohttp
@@ -23,6 +25,7 @@ from mirelay.replica.routes.forwarding import Forwarder
 from mirelay.replica.routes.priority_tokens import create_token
 from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.replica.serving.http import (
+    CHANNEL_EXCHANGE,
     CONNECTION,
     create_json_response,
     grant_priority,
@@ -30,15 +33,13 @@ from mirelay.replica.serving.http import (
     wait_for_scheduler,
 )
 from mirelay.replica.serving.quotas import Quotas
-from mirelay.replica.signed_messages import (
-    PRESENCE_DECODER,
-    PRESENCE_PATH,
-    admit_message,
-)
+from mirelay.replica.signed_messages import PRESENCE_DECODER, admit_message
 from mirelay.scheduling.scheduler import Scheduler
 
 # Clients reuse a connection for this long. Idle ones lengthen every full garbage collection.
 _MAX_KEEP_ALIVE_MS = 15_000
+# From a reply until the next poll arrives. Longer, pushes would hide that polls are being lost.
+_PUSH_DURATION_S = 0.5
 
 
 class _VerifiedPoll(Message, frozen=True):
@@ -74,7 +75,7 @@ class PresenceApi:
 
     @property
     def routes(self) -> list[web.RouteDef]:
-        return [web.post(PRESENCE_PATH, self.post_presence)]
+        return [web.post(api.PRESENCE_PATH, self.post_presence)]
 
     @property
     def _scheduler(self) -> Scheduler:
@@ -96,18 +97,31 @@ class PresenceApi:
         if reply.revision is None:
             return _limit_keep_alive(create_json_response(reply), reply)
         grant_priority(request, account_id)
-
-        def is_reply_outdated() -> bool:
-            revision = self._scheduler.create_presence_reply(account_id).revision
-            return revision != reply.revision
-
         if reply.revision == presence.seen_revision:
             hold_ms = self._scheduler.compute_hold_ms(account_id)
             limit, has_turn = self._quotas.presence_polls, reply.turn is not None
             with limit.acquire(f"Account {account_id}", has_priority=has_turn):
-                await wait_for_scheduler(self._runtime, is_reply_outdated, hold_ms)
+                await self._wait_for_change(account_id, reply.revision, hold_ms)
             reply = self._scheduler.create_presence_reply(account_id)
+        if exchange := request.get(CHANNEL_EXCHANGE):
+            exchange.later_replies = self._iterate_changes(account_id, reply)
         return create_json_response(self._add_token(account_id, reply))
+
+    async def _wait_for_change(self, account_id: str, revision: str, timeout_ms: int) -> bool:
+        def is_outdated() -> bool:
+            return self._scheduler.create_presence_reply(account_id).revision != revision
+
+        return await wait_for_scheduler(self._runtime, is_outdated, timeout_ms)
+
+    async def _iterate_changes(
+        self, account_id: str, reply: api.PresenceReply
+    ) -> AsyncGenerator[api.PresenceReply, None]:
+        end_time = time.monotonic() + _PUSH_DURATION_S
+        while reply.revision is not None and (remaining_s := end_time - time.monotonic()) > 0:
+            if not await self._wait_for_change(account_id, reply.revision, int(1000 * remaining_s)):
+                return
+            reply = self._scheduler.create_presence_reply(account_id)
+            yield self._add_token(account_id, reply)
 
     async def post_batch(self, request: web.Request) -> web.Response:
         """The caller must be a replica, since the polls have no signatures."""

@@ -44,7 +44,7 @@ class UploadApi:
 
     @property
     def routes(self) -> list[web.RouteDef]:
-        return [web.put("/v1/segments", self.put_segment_chunk)]
+        return [web.put(api.SEGMENTS_PATH, self.put_segment_chunk)]
 
     async def put_segment_chunk(self, request: web.Request) -> web.Response:
         if api.UPLOAD_HEADER not in request.headers:

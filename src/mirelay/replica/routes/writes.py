@@ -28,10 +28,7 @@ from mirelay.replica.serving.http import (
     read_body,
 )
 from mirelay.replica.serving.quotas import Quotas
-from mirelay.replica.signed_messages import (
-    REQUESTS_PATH,
-    admit_message,
-)
+from mirelay.replica.signed_messages import admit_message
 
 _MAX_BATCH_COUNT = 4  # A batch is answered after its commit, so one would double the latency.
 
@@ -68,7 +65,7 @@ class WriteApi:
 
     @property
     def routes(self) -> list[web.RouteDef]:
-        return [web.post(REQUESTS_PATH, self.post_request)]
+        return [web.post(api.REQUESTS_PATH, self.post_request)]
 
     @property
     def _state(self) -> LedgerState:

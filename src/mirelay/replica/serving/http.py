@@ -2,14 +2,19 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncGenerator, Awaitable, Callable
+from dataclasses import dataclass
+from typing import Any
 
 import msgspec
-from aiohttp import StreamReader, web
+from aiohttp import EMPTY_PAYLOAD, HttpVersion11, StreamReader, web
+from aiohttp.http import RawRequestMessage
 from aiohttp.http_exceptions import HttpProcessingError
 from msgspec.structs import replace
+from multidict import CIMultiDict, CIMultiDictProxy
+from yarl import URL
 
-from mirelay.protocol.api import MAX_WAIT_MS
+from mirelay.protocol.api import MAX_WAIT_MS, PresenceReply
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.types import MAX_INTEGER
 from mirelay.replica.runtime import ReplicaRuntime
@@ -19,9 +24,46 @@ from mirelay.replica.serving.relayed_connection import RelayedConnection
 # A 1 MiB chunk arrives within this time at 0.3 Mbit/s.
 BODY_TIMEOUT_S = 30
 _MAX_ERROR_MESSAGE_LENGTH = 1000
+_UNUSED: Any = None
 
+
+@dataclass
+class ChannelExchange:
+    """A request that arrived as one message of a channel."""
+
+    body: bytes
+    later_replies: AsyncGenerator[PresenceReply, None] | None = None  # Pushed after the response.
+
+
+CHANNEL_EXCHANGE: web.RequestKey[ChannelExchange] = web.RequestKey(
+    "channel_exchange", ChannelExchange
+)
 # Absent on the internal port.
 CONNECTION: web.RequestKey[Connection | RelayedConnection] = web.RequestKey("connection")
+
+
+def create_request(
+    method: str, path: str, query: str, raw_headers: list[tuple[bytes, bytes]], protocol: Any
+) -> web.Request:
+    """Return a request that no HTTP parser has produced. Only `read_body` finds its body."""
+    headers = [(decode_text(name), decode_text(value)) for name, value in raw_headers]
+    head = RawRequestMessage(
+        method=method,
+        path=path,
+        version=HttpVersion11,
+        headers=CIMultiDictProxy(CIMultiDict(headers)),
+        raw_headers=tuple(raw_headers),
+        should_close=False,
+        compression=None,
+        upgrade=False,
+        chunked=False,
+        url=URL.build(path=path, query_string=query, encoded=True),
+    )
+    return web.Request(head, EMPTY_PAYLOAD, protocol, _UNUSED, _UNUSED, asyncio.get_running_loop())
+
+
+def decode_text(data: bytes) -> str:
+    return data.decode("utf-8", "surrogateescape")
 
 
 def create_json_response(value: object, status: int = 200) -> web.Response:
@@ -48,7 +90,9 @@ def parse_integer(name: str, text: str, minimum: int = 0, maximum: int = MAX_INT
 async def read_body(request: web.BaseRequest, max_bytes: int) -> bytes:
     if (request.content_length or 0) <= max_bytes:
         connection = request.get(CONNECTION)
-        if isinstance(connection, RelayedConnection):
+        if exchange := request.get(CHANNEL_EXCHANGE):
+            body: bytes = exchange.body
+        elif isinstance(connection, RelayedConnection):
             body = await connection.read_body(max_bytes)
         else:
             body = await _read_stream(request.content, max_bytes + 1)

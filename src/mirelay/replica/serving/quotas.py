@@ -111,6 +111,7 @@ class Quotas:
         self.long_polls = ConcurrencyLimit("long polls", per_key=512, total=1024, per_account=16)
         self.downloads = ConcurrencyLimit("downloads", per_key=128, total=256, per_account=16)
         self.presence_polls = ConcurrencyLimit("presence polls", per_key=4, total=256)
+        self.channels = ConcurrencyLimit("channels", per_key=4, total=512)
         self.upload_chunks = ConcurrencyLimit("upload chunks", per_key=8, total=64)
         self.large_requests = ConcurrencyLimit("large requests", per_key=4, total=32)
         self.redemptions = ConcurrencyLimit("redemptions", per_key=1, total=4096)

@@ -10,11 +10,9 @@ from functools import partial
 from types import SimpleNamespace
 from typing import Any
 
-from aiohttp import EMPTY_PAYLOAD, HttpVersion11, hdrs, web
-from aiohttp.http import RawRequestMessage
-from multidict import CIMultiDict, CIMultiDictProxy
-from yarl import URL
+from aiohttp import hdrs, web
 
+from mirelay.protocol.api import REQUESTS_PATH
 from mirelay.protocol.check_cache import add_passed_checks
 from mirelay.replica.serving.channel import (
     Channel,
@@ -23,15 +21,13 @@ from mirelay.replica.serving.channel import (
     RelayedRequest,
     RequestShed,
 )
-from mirelay.replica.serving.http import CONNECTION
+from mirelay.replica.serving.http import CONNECTION, create_request, decode_text
 from mirelay.replica.serving.listeners import RequestHandler
 from mirelay.replica.serving.relayed_connection import RelayedConnection
 from mirelay.replica.serving.traffic import TrafficQueues
-from mirelay.replica.signed_messages import REQUESTS_PATH
 
 # A relayed request has no socket in this process. `web.Request` reads only these attributes.
 _NO_PROTOCOL: Any = SimpleNamespace(ssl_context=None, peername=None, sockname=None, transport=None)
-_UNUSED: Any = None
 _WRITE_PATH = REQUESTS_PATH.encode()
 
 _logger = logging.getLogger(__name__)
@@ -77,8 +73,8 @@ class Dispatcher:
 
     async def _answer_request(self, connection: RelayedConnection, message: RelayedRequest) -> None:
         add_passed_checks(message.passed_checks)
-        head = _create_request_head(message)
-        request = web.Request(head, EMPTY_PAYLOAD, _NO_PROTOCOL, _UNUSED, _UNUSED, self._loop)
+        path, query = decode_text(message.path), decode_text(message.query)
+        request = create_request(message.method, path, query, message.headers, _NO_PROTOCOL)
         request[CONNECTION] = connection
         try:
             response = await self._handler(request)
@@ -89,24 +85,3 @@ class Dispatcher:
             response = web.Response(status=web.HTTPInternalServerError.status_code)
         if not connection.is_answered:
             await connection.send_response(request, response)
-
-
-def _create_request_head(message: RelayedRequest) -> RawRequestMessage:
-    path = _decode_text(message.path)
-    headers = [(_decode_text(name), _decode_text(value)) for name, value in message.headers]
-    return RawRequestMessage(
-        method=message.method,
-        path=path,
-        version=HttpVersion11,
-        headers=CIMultiDictProxy(CIMultiDict(headers)),
-        raw_headers=tuple(message.headers),
-        should_close=False,
-        compression=None,
-        upgrade=False,
-        chunked=False,
-        url=URL.build(path=path, query_string=_decode_text(message.query), encoded=True),
-    )
-
-
-def _decode_text(data: bytes) -> str:
-    return data.decode("utf-8", "surrogateescape")
