@@ -4,7 +4,7 @@ import asyncio
 import ssl
 import time
 from collections import Counter
-from collections.abc import AsyncIterator, Callable, Mapping
+from collections.abc import AsyncIterator, Callable, Coroutine, Mapping
 from contextlib import asynccontextmanager
 from typing import Any
 
@@ -15,6 +15,7 @@ from mirelay.client.channel import Channel
 from mirelay.protocol.tls import NodeIdentity, get_peer_identity
 from mirelay.protocol.tls_connector import RevocationConnector
 from mirelay.protocol.tls_contexts import TrafficClass, get_public_client_context
+from mirelay.protocol.types import T
 
 _REOPENING_DELAY_S = 1.0  # From one opening of a channel to the next, at one URL.
 _REFUSED_CHANNEL_DELAY_S = 15.0  # A proxy may lack WebSockets.
@@ -49,7 +50,7 @@ class ConnectionPool:
         self._session = self._create_session()
         self._user_counts: Counter[aiohttp.ClientSession] = Counter()
         self._channel: Channel | None = None
-        self._channel_tasks: set[asyncio.Task[None]] = set()
+        self._tasks: set[asyncio.Task[Any]] = set()
         self._opening_times: dict[str, float] = {}  # The earliest of the next channel, by URL.
 
     def get_ssl_context(self, traffic_class: TrafficClass) -> ssl.SSLContext:
@@ -95,8 +96,13 @@ class ConnectionPool:
             if await channel.run_connection(self._create_session(), ssl=ssl_context, **options):
                 self._opening_times[url] = time.monotonic() + _REFUSED_CHANNEL_DELAY_S
 
-        self._channel_tasks.add(task := asyncio.create_task(run_channel()))
-        task.add_done_callback(self._channel_tasks.discard)
+        self.start_task(run_channel())
+
+    def start_task(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+        """Run a transfer that outlasts its caller, at most until `close`."""
+        self._tasks.add(task := asyncio.create_task(coroutine))
+        task.add_done_callback(self._tasks.discard)
+        return task
 
     async def discard_connections(self) -> None:
         """Make later requests open new connections. Requests in flight continue."""
@@ -106,9 +112,9 @@ class ConnectionPool:
             self._session = self._create_session()
 
     async def close(self) -> None:
-        for task in self._channel_tasks:
+        for task in self._tasks:
             task.cancel()
-        await asyncio.gather(*self._channel_tasks, return_exceptions=True)
+        await asyncio.gather(*self._tasks, return_exceptions=True)
         for session in {self._session, *self._user_counts}:
             await session.close()
 

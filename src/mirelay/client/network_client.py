@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import functools
 import math
 import re
 import time
@@ -67,6 +68,7 @@ from mirelay.protocol.types import MAX_TEXT_LENGTH, BlobReference, T, encode_can
 _MIN_PACED_SHARE = 0.25  # A download below this share of its paced rate is limited by a link.
 _CONTENT_RANGE_PATTERN = re.compile(r"bytes (\d+)-(\d+)/(\d+)")
 _JOB_DECODER: LenientDecoder[Job | None] = LenientDecoder(Job | None)
+_decode_upload_status = create_json_decoder(UploadStatus)
 # No reply has it. Unlike None, it lets the leader detect a poll that an outage has delayed.
 _UNKNOWN_REVISION = "unknown"
 
@@ -351,6 +353,7 @@ class NetworkClient(BaseClient):
             create_json_decoder(Receipt),
             create_request=lambda: message,
             needs_leader=True,
+            hold_s=self._upload_router.queueing_delay_s,
             is_immutable=True,
         )
         try:
@@ -396,7 +399,7 @@ class NetworkClient(BaseClient):
             create_json_decoder(PresenceReply),
             create_request=create_request,
             needs_leader=True,
-            hold_s=self.retry_policy.poll_hold_s,
+            hold_s=self.retry_policy.poll_hold_s + self._upload_router.queueing_delay_s,
             accepts_push=accepts_push,
         )
         self.retry_policy.record_poll()
@@ -412,16 +415,22 @@ class NetworkClient(BaseClient):
     async def upload_chunk(
         self, declaration: SignedMessage, offset: int, data: bytes
     ) -> UploadStatus:
-        call = ApiCall(
-            "PUT",
-            f"{SEGMENTS_PATH}?offset={offset}",
-            create_json_decoder(UploadStatus),
-            data=data,
-            headers={UPLOAD_HEADER: msgspec.json.encode(declaration).decode()},
-            needs_leader=True,
-            is_immutable=True,
-        )
+        call = _create_chunk_call(declaration, offset, data)
         return await self._upload_router.send_chunk(call, self._execute_call)
+
+    async def stream_segment(
+        self,
+        declaration: SignedMessage,
+        segment: bytes,
+        on_progress: Callable[[int], None],
+        *,
+        awaits_storage: bool,
+    ) -> int:
+        """Return the offset at which `upload_chunk` must continue, which is 0 without a channel."""
+        create_call = functools.partial(_create_chunk_call, declaration)
+        return await self._upload_router.stream_segment(
+            declaration, segment, create_call, on_progress, awaits_storage=awaits_storage
+        )
 
     async def poll_job(
         self,
@@ -477,6 +486,20 @@ class NetworkClient(BaseClient):
     ) -> T:
         decode = create_json_decoder(response_type)
         return await self._execute_call(ApiCall("GET", path, decode, is_immutable=is_immutable))
+
+
+def _create_chunk_call(
+    declaration: SignedMessage, offset: int, data: bytes
+) -> ApiCall[UploadStatus]:
+    return ApiCall(
+        "PUT",
+        f"{SEGMENTS_PATH}?offset={offset}",
+        _decode_upload_status,
+        data=data,
+        headers={UPLOAD_HEADER: msgspec.json.encode(declaration).decode()},
+        needs_leader=True,
+        is_immutable=True,
+    )
 
 
 def _is_turn_request(message: SignedMessage) -> bool:

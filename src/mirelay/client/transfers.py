@@ -216,13 +216,20 @@ async def upload_segment(
     segment: bytes,
     *,
     on_progress: Callable[[int], None] = lambda received_bytes: None,
+    awaits_storage: bool = True,
 ) -> BlobReference:
-    """Store `segment` on the leader, from whatever offset the current leader reports."""
-    # Not in a thread, because a poll would meanwhile take the idle connection to the leader.
+    """Store `segment` on the leader, from whatever offset the current leader reports.
+
+    Without `awaits_storage`, it may return once the last bytes are sent. The leader handles them
+    before the next request, which gets `segment_missing` if they were lost. Then call this again.
+    """
     reference = describe_blob(segment)
     declaration = UploadDeclaration(turn_id, parent_version, reference)
     message = key.sign(client.network_id, Purpose.UPLOAD, declaration)
-    uplink, offset = client.link.uplink, 0
+    uplink = client.link.uplink
+    offset = await client.stream_segment(
+        message, segment, on_progress, awaits_storage=awaits_storage
+    )
     while offset < len(segment):
         chunk = segment[offset : offset + uplink.limit_chunk_bytes(_get_upload_chunk_bytes(uplink))]
         start_time = await uplink.wait_for_allowance()

@@ -1,4 +1,4 @@
-"""Sends a chunk through a follower if the connection to the leader is slow or dead."""
+"""Streams an upload, or sends its chunks through a follower if the leader's link is slow."""
 
 import asyncio
 import time
@@ -12,13 +12,12 @@ from mirelay.client.failover import SILENCE_TIMEOUT_S
 from mirelay.client.link import RateMeter
 from mirelay.client.replica_selector import FORWARDING_S, ReplicaSelector
 from mirelay.client.transport import AttemptError, Transport
-from mirelay.protocol.api import UNREACHABLE_HEADER
+from mirelay.client.upload_stream import DURATION_FACTOR, MARGIN_S, QUEUEING_DELAY_S, UploadStream
+from mirelay.protocol.api import UNREACHABLE_HEADER, UploadStatus
 from mirelay.protocol.errors import RequestError
+from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.types import T
 
-# A chunk is late after this multiple of its duration at the measured rate, plus the margin.
-_DURATION_FACTOR = 1.5
-_MARGIN_S = 0.5
 _UNMEASURED_DURATION_S = 1.0
 _ROUTE_CHECK_INTERVAL_S = 0.1
 
@@ -32,13 +31,54 @@ class UploadRouter:
         self._uplink = uplink
         self._follower_id = 0  # It was faster than the leader. Valid until the time below.
         self._forwarding_end_time = 0.0
+        self._streamed_declaration: SignedMessage | None = None
+        self._stream_task: asyncio.Task[int] | None = None
+
+    @property
+    def queueing_delay_s(self) -> float:
+        """How long a request may wait behind the unconfirmed chunks of a stream."""
+        is_streaming = self._stream_task is not None and not self._stream_task.done()
+        return 2 * QUEUEING_DELAY_S if is_streaming else 0.0
+
+    async def stream_segment(
+        self,
+        declaration: SignedMessage,
+        segment: bytes,
+        create_call: Callable[[int, bytes], ApiCall[UploadStatus]],
+        on_progress: Callable[[int], None],
+        *,
+        awaits_storage: bool,
+    ) -> int:
+        """Return the offset at which `send_chunk` must continue. A segment is streamed once."""
+        leader_id, is_repeated = self._selector.leader_id, declaration == self._streamed_declaration
+        is_forwarded = (
+            self._selector.unreachable_id is not None
+            or time.monotonic() < self._forwarding_end_time
+        )
+        if leader_id is None or is_forwarded or is_repeated:
+            return 0
+        if (channel := self._transport.find_channel(leader_id)) is None:
+            return 0
+        stream = UploadStream(
+            self._transport, leader_id, channel.round_trip_s, self._uplink, create_call
+        )
+        self._streamed_declaration = declaration
+        task = self._transport.connections.start_task(stream.send_segment(segment, on_progress))
+        self._stream_task = task
+        task.add_done_callback(lambda _: stream.is_sent.set())
+        try:
+            await stream.is_sent.wait()
+            return await task if awaits_storage or task.done() else len(segment)
+        except asyncio.CancelledError:
+            task.cancel()
+            raise
 
     async def send_chunk(
         self, call: ApiCall[T], execute_call: Callable[[ApiCall[T]], Coroutine[Any, Any, T]]
     ) -> T:
         rate = self._uplink.bytes_per_s
         duration_s = len(call.data) / rate if rate else _UNMEASURED_DURATION_S
-        timeout_s = _DURATION_FACTOR * duration_s + _MARGIN_S
+        timeout_s = DURATION_FACTOR * duration_s + MARGIN_S
         if time.monotonic() < self._forwarding_end_time:
             if (result := await self._send_copy(call, self._follower_id, timeout_s)) is not None:
                 return result
@@ -47,7 +87,7 @@ class UploadRouter:
 
     async def _hedge_chunk(self, call: ApiCall[T], delay_s: float) -> T:
         selector = self._selector
-        timeout_s = delay_s + _MARGIN_S  # The copy also needs a handshake.
+        timeout_s = delay_s + MARGIN_S  # The copy also needs a handshake.
         while True:
             await self._wait_for_delay_or_new_route(delay_s)
             if (leader_id := selector.leader_id) is None:

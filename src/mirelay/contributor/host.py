@@ -240,6 +240,7 @@ class Contributor(Worker):
                     turn.parent_version,
                     segment,
                     on_progress=record_progress,
+                    awaits_storage=False,
                 )
 
         await self.send_if_allowed(result.example_ids, upload_segments)
