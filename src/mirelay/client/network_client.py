@@ -36,6 +36,7 @@ from mirelay.protocol.api import (
     REQUESTS_PATH,
     SEGMENTS_PATH,
     UPLOAD_HEADER,
+    UPLOAD_PARTS_DECODER,
     UPLOADS_PATH,
     Account,
     Head,
@@ -46,6 +47,8 @@ from mirelay.protocol.api import (
     Presence,
     PresenceReply,
     SchedulerStatus,
+    UploadCursor,
+    UploadPart,
     UploadStatus,
     ValidatorProblem,
 )
@@ -63,7 +66,7 @@ from mirelay.protocol.records import Receipt, Turn, Version
 from mirelay.protocol.rules_versions import MAX_RULES_VERSION
 from mirelay.protocol.signing import Purpose, SignedMessage, SigningKey
 from mirelay.protocol.steering import Steering
-from mirelay.protocol.types import MAX_TEXT_LENGTH, BlobReference, T, encode_canonical_json
+from mirelay.protocol.types import MAX_TEXT_LENGTH, T
 
 _MIN_PACED_SHARE = 0.25  # A download below this share of its paced rate is limited by a link.
 _CONTENT_RANGE_PATTERN = re.compile(r"bytes (\d+)-(\d+)/(\d+)")
@@ -467,17 +470,16 @@ class NetworkClient(BaseClient):
         with contextlib.suppress(NetworkUnavailableError):
             await self._execute_call(call, SILENCE_TIMEOUT_S)
 
-    async def poll_uploads(
-        self, seen_segments: tuple[BlobReference, ...]
-    ) -> tuple[BlobReference, ...]:
-        """Wait briefly until the stored segments of pending turns differ from `seen_segments`."""
+    async def poll_uploads(self, cursors: list[UploadCursor]) -> list[UploadPart]:
+        """Wait briefly for bytes of the pending turns' uploads. Each upload has one part."""
         call = ApiCall(
             "POST",
             UPLOADS_PATH,
-            create_json_decoder(tuple[BlobReference, ...]),
-            data=encode_canonical_json(seen_segments),
+            lambda response: UPLOAD_PARTS_DECODER.decode(response.body),
+            data=msgspec.json.encode(cursors),
             needs_leader=True,
             hold_s=MAX_WAIT_MS / 1000,
+            is_immutable=True,
         )
         return await self._execute_call(call)
 

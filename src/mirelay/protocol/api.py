@@ -3,7 +3,7 @@
 from enum import StrEnum
 from typing import Annotated
 
-from msgspec import Meta, field
+from msgspec import Meta, field, msgpack
 
 from mirelay.protocol.entries import HeadStatement, StoredEntry
 from mirelay.protocol.network import MIN_CLIENT_VERSION, Member, Parameters
@@ -257,6 +257,25 @@ class UploadDeclaration(Message, frozen=True):
 
 class UploadStatus(Message, frozen=True):
     received_bytes: int  # The offset of the next chunk. The segment is stored when it is the size.
+
+
+class UploadCursor(Message, frozen=True):
+    """How much of an upload a follower or a validator has received from the leader."""
+
+    segment: BlobReference
+    offset: Natural
+
+
+class UploadPart(Message, frozen=True):
+    """Unverified bytes of an upload. If it is stored and they do not complete it, download it."""
+
+    segment: BlobReference
+    offset: Natural
+    data: bytes
+    is_stored: bool
+
+
+UPLOAD_PARTS_DECODER = msgpack.Decoder(list[UploadPart])
 
 
 class JobKind(StrEnum):

@@ -168,7 +168,7 @@ class ReplicaRuntime:
     def announce_change(self) -> None:
         self._changed.set()
         self._changed = asyncio.Event()
-        self._announce_scheduler_change()
+        self._wake_scheduler_waiters()
 
     def enqueue_request(self, message: SignedMessage) -> asyncio.Future[Receipt | RequestError]:
         """Queue a request whose signature is verified. Its retries share the returned future."""
@@ -283,12 +283,16 @@ class ReplicaRuntime:
         if self._update_role() or effects.entries:
             self.announce_change()
             self.schedule_advance()  # More entries may be committed than one step applies.
-        fingerprint = core.proposer.scheduler.fingerprint if core.proposer else None
+        self.announce_scheduler_changes()
+
+    def announce_scheduler_changes(self) -> None:
+        proposer = self.core.proposer
+        fingerprint = proposer.scheduler.fingerprint if proposer else None
         if fingerprint != self._scheduler_fingerprint:
             self._scheduler_fingerprint = fingerprint
-            self._announce_scheduler_change()
+            self._wake_scheduler_waiters()
 
-    def _announce_scheduler_change(self) -> None:
+    def _wake_scheduler_waiters(self) -> None:
         self.next_scheduler_change.set()
         self.next_scheduler_change = asyncio.Event()
 

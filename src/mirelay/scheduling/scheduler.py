@@ -1,6 +1,7 @@
 """The leader's soft state, and the commands that follow from it."""
 
 import random
+from typing import NamedTuple
 
 import msgspec
 from blake3 import blake3
@@ -38,6 +39,12 @@ _PROBE_DELAY_MS = 500  # After the newest poll.
 _MAX_POLL_GAP_MS = MAX_WAIT_MS + 1000  # Of a called device, whose poll the leader holds.
 _PREFETCHED_TURN_COUNT = 2
 _OVERLOAD_FACTOR = 8  # Refusing a poll would cost as much as answering it, and cause a retry.
+UPLOAD_STEP_BYTES = 256 * 1024  # An unfinished upload is forwarded at each multiple of this.
+
+
+class UploadProgress(NamedTuple):
+    turn_id: int = NO_TURN_ID
+    received_bytes: int = 0
 
 
 def compute_waiting_interval_ms(parameters: Parameters, position: int) -> int:
@@ -64,6 +71,7 @@ class Scheduler:
         self.is_majority_expired = False  # Old connections then still carry polls.
         self._outages = OutageDetector(state, clock.time_ms)
         self._upload_count = 0
+        self._uploads: dict[BlobReference, UploadProgress] = {}
         self._assigning_id: str | None = None  # Its assignment is proposed, and may be uncommitted.
         self._vacancy_start_ms: int | None = None
 
@@ -194,6 +202,20 @@ class Scheduler:
         self.leases.reserve_upload(turn, declaration.segment)
         # An upload can saturate a home link and delay the heartbeats behind it.
         self.leases.renew_lease(turn)
+
+    def get_upload_progress(self, segment: BlobReference) -> UploadProgress:
+        return self._uploads.get(segment, UploadProgress())
+
+    def record_upload_progress(
+        self, segment: BlobReference, turn_id: int, received_bytes: int
+    ) -> None:
+        if segment not in self._uploads:
+            hashes = self.reserved_hashes
+            self._uploads = {key: item for key, item in self._uploads.items() if key.hash in hashes}
+        step_count = self.get_upload_progress(segment).received_bytes // UPLOAD_STEP_BYTES
+        self._uploads[segment] = UploadProgress(turn_id, min(received_bytes, segment.size_bytes))
+        if received_bytes >= min(segment.size_bytes, (step_count + 1) * UPLOAD_STEP_BYTES):
+            self._upload_count += 1
 
     def record_stored_segment(self) -> None:
         self._upload_count += 1

@@ -199,6 +199,18 @@ class BlobStore:
             with self._get_partial_path(partial_name).open("ab") as file:
                 file.write(data)
 
+    def read_unverified_range(
+        self, blob_hash: str, partial_name: str, offset: int, byte_count: int
+    ) -> bytes:
+        """Read a partial, or the blob that it has become, without waiting for its fsync.
+
+        The result is empty if neither is readable.
+        """
+        for path in (self._get_partial_path(partial_name), self.get_path(blob_hash)):
+            with suppress(OSError), path.open("rb") as file:
+                return os.pread(file.fileno(), byte_count, offset)
+        return b""
+
     def commit_partial(self, blob_hash: str, partial_name: str | None = None) -> None:
         """Verify the partial and make it a durable blob. Repeating a successful call is a no-op.
 

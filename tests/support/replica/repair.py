@@ -9,11 +9,11 @@ from aiohttp.test_utils import TestServer
 
 from mirelay.client.transfers import describe_blob
 from mirelay.consensus.peers import PeerDirectory
+from mirelay.protocol.api import UPLOADS_PATH, UploadPart
 from mirelay.protocol.node_config import Peer
 from mirelay.replica.blobs import collector, fetcher, scrubber
 from mirelay.replica.blobs.inventory import BlobInventory
 from mirelay.replica.blobs.repair import BlobRepair
-from mirelay.replica.blobs.upload_feed import UPLOADS_PATH
 from mirelay.storage.blobs import BlobStore
 from tests.support.waiting import TIMEOUT_S
 
@@ -65,7 +65,8 @@ class Host:
 
     async def serve_uploads(self, request):
         await asyncio.sleep(0.01)  # The leader holds the poll.
-        return web.Response(body=msgspec.json.encode(self.peer_uploads))
+        parts = [UploadPart(blob, 0, b"", is_stored=True) for blob in self.peer_uploads]
+        return web.Response(body=msgspec.msgpack.encode(parts))
 
     async def run_until(self, condition):
         async with asyncio.timeout(TIMEOUT_S):

@@ -12,12 +12,13 @@ import aiohttp
 import msgspec
 
 from mirelay.client.transport import iterate_blocks
+from mirelay.protocol.api import UploadCursor, UploadPart
 from mirelay.protocol.errors import ErrorBody, ErrorCode, RequestError
 from mirelay.protocol.lenient_json import LenientDecoder
 from mirelay.protocol.types import BlobReference
 from mirelay.replica.blobs.archive_fallback import ArchiveFallback
 from mirelay.replica.blobs.scrubber import verify_file
-from mirelay.replica.blobs.upload_feed import Uploads, poll_uploads
+from mirelay.replica.blobs.upload_feed import poll_uploads
 from mirelay.replica.runtime import ReplicaRuntime, get_monotonic_ms
 from mirelay.storage.blobs import BlobHashMismatchError, BlobStore, PartialOffsetError
 
@@ -63,7 +64,8 @@ class BlobFetcher:
         self._session = session
         self._archive = archive
         self._fetching_hashes: set[str] = set()
-        self._leader_uploads: Uploads = ()
+        self._upload_offsets: dict[BlobReference, int] = {}  # Of those that the leader lists.
+        self._polled_leader_id: int | None = None  # Of the poll for uploads that is in flight.
         # It multiplies the timeouts and the time slice, and divides the concurrency, because each
         # abandoned download wastes the bytes in flight (journal/bugs/U17-*.md).
         self._slowdown = 1
@@ -76,7 +78,7 @@ class BlobFetcher:
     @property
     def pending_hashes(self) -> set[str]:
         """Of the blobs that are being fetched, or that the leader lists as uploads."""
-        return self._fetching_hashes | {blob.hash for blob in self._leader_uploads}
+        return self._fetching_hashes | {blob.hash for blob in self._upload_offsets}
 
     async def run(self) -> None:
         core = self._core
@@ -111,36 +113,73 @@ class BlobFetcher:
                 self._fetch_error = self.fetch_error
 
     async def _follow_uploads(self) -> None:
-        """Fetch uploaded segments before a submission names them."""
+        """Store uploaded segments before a submission names them."""
         core = self._core
         while True:
             leader_id = core.node.leader_id
             if leader_id is None or core.node.is_leader or not core.is_serving:
-                self._leader_uploads = ()
+                self._upload_offsets = {}
                 await asyncio.sleep(_FETCH_RETRY_DELAY_S)
                 continue
-            url = core.peers.get_peer(leader_id).internal_url
             try:
-                self._leader_uploads = await poll_uploads(self._session, url, self._leader_uploads)
-                for blob in filter(self._should_fetch, self._leader_uploads):
-                    await self._prefetch_blob(blob)
-            except (aiohttp.ClientError, OSError) as error:
+                parts = await self._poll_uploads(leader_id)
+                self._upload_offsets = {part.segment: part.offset for part in parts}
+                for part in parts:
+                    self._upload_offsets[part.segment] = await self._store_part(part)
+            except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
                 _logger.debug("Cannot follow the uploads of replica %d: %r", leader_id, error)
                 await asyncio.sleep(_FETCH_RETRY_DELAY_S)
 
-    async def _prefetch_blob(self, blob: BlobReference) -> None:
+    async def _poll_uploads(self, leader_id: int) -> list[UploadPart]:
+        core, offsets = self._core, self._upload_offsets
+        for blob in filter(core.is_blob_needed, offsets):  # A repair can also use other peers.
+            offsets[blob] = blob.size_bytes
+        url = core.peers.get_peer(leader_id).internal_url
+        self._polled_leader_id = leader_id
+        try:
+            cursors = (UploadCursor(*item) for item in offsets.items())
+            return await poll_uploads(self._session, url, cursors)
+        finally:
+            self._polled_leader_id = None
+
+    async def _store_part(self, part: UploadPart) -> int:
+        """Return the offset of the next part. It is the size if no further one is needed."""
+        blob, end = part.segment, part.offset + len(part.data)
+        if part.offset >= blob.size_bytes or not self._should_fetch(blob):
+            return blob.size_bytes
         self._fetching_hashes.add(blob.hash)
         try:
-            if await self._fetch_across_elections(blob):
+            with contextlib.suppress(BlobHashMismatchError, PartialOffsetError):
+                if part.data:
+                    await asyncio.to_thread(self._append_part, part)
+                if end == blob.size_bytes:
+                    self._runtime.record_stored_blob(blob)
+                if end == blob.size_bytes or not part.is_stored:
+                    return end
+            if part.is_stored and await self._fetch_across_elections(blob):
                 self._runtime.record_stored_blob(blob)
+            return blob.size_bytes
         finally:
             self._fetching_hashes.remove(blob.hash)
+
+    def _append_part(self, part: UploadPart) -> None:
+        blob = part.segment
+        if part.offset == 0:  # An earlier leader may have forwarded a prefix.
+            self._store.discard_partial(blob.hash)
+        self._store.append_partial(blob.hash, part.offset, part.data)
+        if part.offset + len(part.data) == blob.size_bytes:
+            self._store.commit_partial(blob.hash)
 
     def _should_fetch(self, blob: BlobReference) -> bool:
         return blob.hash not in self._fetching_hashes and not self._core.inventory.is_stored(blob)
 
     def _should_repair(self, blob: BlobReference) -> bool:
-        return self._should_fetch(blob) and self._core.is_blob_needed(blob)
+        """The last part of an upload can arrive just after the entry that names it."""
+        is_polled = self._polled_leader_id is not None and (
+            self._polled_leader_id == self._core.node.leader_id
+        )
+        is_arriving = is_polled and 0 < self._upload_offsets.get(blob, 0) < blob.size_bytes
+        return not is_arriving and self._should_fetch(blob) and self._core.is_blob_needed(blob)
 
     async def _repair_blob(self, blob: BlobReference) -> None:
         try:

@@ -11,6 +11,7 @@ from mirelay.replica.blobs.averages import AverageStore
 from mirelay.replica.blobs.checkpoint_manager import CheckpointManager
 from mirelay.replica.blobs.repair import BlobRepair
 from mirelay.replica.blobs.served_files import ServedFiles
+from mirelay.replica.blobs.upload_feed import UploadFeed
 from mirelay.replica.event_log import log_entries
 from mirelay.replica.routes.averages import create_average_routes
 from mirelay.replica.routes.batches import POLL_BATCH_PATH, REQUEST_BATCH_PATH
@@ -91,6 +92,7 @@ def create_applications(
     internal_app.add_routes(
         [
             *internal_api.routes,
+            *UploadFeed(runtime, blobs).routes,
             *status_api.internal_routes,
             web.post(POLL_BATCH_PATH, presence_api.post_batch),
             web.post(REQUEST_BATCH_PATH, write_api.post_batch),

@@ -1,7 +1,5 @@
 """Routes for operator processes, which mutual TLS identifies and `roles.py` authorizes."""
 
-import functools
-
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
@@ -10,7 +8,6 @@ from mirelay.protocol.api import (
     JOBS_PATH,
     MAX_REQUEST_BYTES,
     MAX_WAIT_MS,
-    UPLOADS_PATH,
     Job,
     JobPoll,
 )
@@ -19,7 +16,6 @@ from mirelay.protocol.lenient_json import LenientDecoder
 from mirelay.protocol.network import Role
 from mirelay.protocol.tls import NodeIdentity, get_peer_identity
 from mirelay.protocol.types import decode_json
-from mirelay.replica.blobs.upload_feed import answer_upload_poll
 from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.replica.serving.http import create_json_response, read_body, wait_for_scheduler
 from mirelay.scheduling.jobs import GATE_RESERVATION_MS
@@ -37,7 +33,6 @@ class InternalApi:
         return [
             web.get(CONSENSUS_PATH, self.accept_peer),
             web.post(JOBS_PATH, self.poll_jobs),
-            web.post(UPLOADS_PATH, functools.partial(answer_upload_poll, self._runtime)),
         ]
 
     @web.middleware

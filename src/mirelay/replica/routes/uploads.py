@@ -94,6 +94,10 @@ class UploadApi:
         try:
             with self._watch_disk(len(chunk)):
                 received_bytes = await asyncio.to_thread(self._append_chunk, name, offset, chunk)
+            if (proposer := self._core.proposer) is not None:  # Forwarding precedes the fsync.
+                scheduler = proposer.scheduler
+                scheduler.record_upload_progress(segment, declaration.turn_id, received_bytes)
+                self._runtime.announce_scheduler_changes()
             if received_bytes < segment.size_bytes:
                 return received_bytes
             with self._watch_disk(segment.size_bytes):
