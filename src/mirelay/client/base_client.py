@@ -6,8 +6,8 @@ import itertools
 import logging
 import ssl
 from collections import Counter
-from collections.abc import Callable
-from typing import Self, cast
+from collections.abc import Callable, Coroutine
+from typing import Any, Self, cast
 
 from mirelay.client.calls import ApiCall, Observer, Response, create_json_decoder
 from mirelay.client.checkpoint_file import CheckpointFile, CheckpointFileError
@@ -174,6 +174,10 @@ class BaseClient:
     def generations(self) -> Counter[int]:
         """The newest generation of each replica that this client knows of."""
         return self._membership.generations
+
+    def start_task(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+        """Run a transfer that outlasts its caller, at most until this client closes."""
+        return self._transport.connections.start_task(coroutine)
 
     async def get_replica_status(self, replica_id: int) -> ReplicaStatus:
         return await self._call_replica(REPLICA_STATUS_CALL, replica_id)

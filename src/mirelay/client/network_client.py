@@ -24,6 +24,7 @@ from mirelay.client.failover import (
 )
 from mirelay.client.lenient_status import LenientStatus
 from mirelay.client.poll_router import PollRouter
+from mirelay.client.transport import AttemptError
 from mirelay.client.verification import verify_head
 from mirelay.protocol.api import (
     JOBS_PATH,
@@ -303,6 +304,34 @@ class NetworkClient(BaseClient):
         if preferred_replica_id is not None and preferred_replica_id != result.replica_id:
             rates.record_failure(preferred_replica_id)
         return result
+
+    async def poll_segment(self, version: int, on_progress: Callable[[int], None]) -> bytes | None:
+        """Wait briefly for `version` at the nearest replica, and return its unverified segment."""
+        selector, samples = self._selector, list[tuple[float, int]]()
+        replica_ids = (selector.nearest_id, selector.last_download_id, selector.leader_id, 0)
+        replica_id = next(item for item in replica_ids if item is not None)
+
+        def record_progress(byte_count: int) -> None:
+            samples.append((time.monotonic(), byte_count))
+            on_progress(byte_count)
+
+        # The caller checks the hash. A newer index would make the leader's reply look outdated.
+        call = ApiCall(
+            "GET", f"/v1/versions/{version}/segment", lambda item: item.body, is_local=True
+        )
+        try:
+            data = await self._transport.send_attempt(
+                call, replica_id, SILENCE_TIMEOUT_S, record_progress
+            )
+        except RequestError:
+            return None
+        except AttemptError:
+            selector.record_failure(replica_id)
+            return None
+        start_time, start_bytes = samples[0] if samples else (0.0, len(data))
+        self.link.downlink.total_bytes += start_bytes  # Their duration includes the wait.
+        self.link.downlink.record_transfer(len(data) - start_bytes, time.monotonic() - start_time)
+        return data
 
     def select_fastest_replica(self) -> int:
         """Return the replica for the rest of a partial range. Later reads prefer it too."""

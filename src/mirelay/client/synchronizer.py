@@ -1,12 +1,13 @@
 """Obtains the verified weights of any version for the fewest downloaded bytes."""
 
 import asyncio
+import contextlib
 import functools
 import itertools
 import math
 import re
 from collections import OrderedDict
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import AsyncGenerator, Callable, Collection, Mapping, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -14,6 +15,7 @@ from msgspec.structs import replace
 from mirelay.client.errors import InvalidResponseError, NetworkUnavailableError
 from mirelay.client.frozen_blobs import fetch_frozen_tensors, repair_frozen_blobs
 from mirelay.client.network_client import NetworkClient
+from mirelay.client.next_segment import NextSegment
 from mirelay.client.transfers import (
     PARTIAL_SUFFIX,
     count_stored_bytes,
@@ -26,6 +28,7 @@ from mirelay.protocol.api import NO_TURN_ID, SNAPSHOT_INTERVAL
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.records import Version
 from mirelay.protocol.types import BlobReference
+from mirelay.storage.files import attribute_full_disk
 from mirelay.weights.model_weights import Weights
 from mirelay.weights.segment import apply_segments
 
@@ -69,6 +72,7 @@ class WeightsSynchronizer:
         self._records: dict[int, Version] = {}
         self._last_version = math.inf  # Of the last result, or of an interrupted snapshot.
         self._lock = asyncio.Lock()
+        self._next_segment = NextSegment(client)
         self._planned_total_bytes = 0  # Of the downlink, once the current version is obtained.
 
     @property
@@ -179,17 +183,19 @@ class WeightsSynchronizer:
             weights = await asyncio.to_thread(self._copy_weights, weights)
         else:
             weights = await self._download_snapshot(base)
-        for index in reversed(range(base_index)):
-            record, parent = lineage[index], lineage[index + 1]
-            segments = await self._download_segments(record.version, record.segments, is_mirrored)
-            await asyncio.to_thread(
-                apply_segments,
-                weights,
-                segments,
-                parent_hash=parent.weights_hash,
-                turn_id=record.turn_id or NO_TURN_ID,
-                scale_percent=record.scale_percent,
-            )
+        parent = base
+        downloads = self._iterate_segments(lineage[:base_index][::-1], is_mirrored)
+        async with contextlib.aclosing(downloads):
+            async for record, segments in downloads:
+                await asyncio.to_thread(
+                    apply_segments,
+                    weights,
+                    segments,
+                    parent_hash=parent.weights_hash,
+                    turn_id=record.turn_id or NO_TURN_ID,
+                    scale_percent=record.scale_percent,
+                )
+                parent = record
         target = lineage[0]
         if base_index and (actual := await asyncio.to_thread(weights.compute_hash)) != (
             target.weights_hash
@@ -199,6 +205,26 @@ class WeightsSynchronizer:
                 f"version {target.version} replays to hash {actual}, expected {target.weights_hash}"
             )
         return weights
+
+    async def _iterate_segments(
+        self, records: list[Version], is_mirrored: bool
+    ) -> AsyncGenerator[tuple[Version, list[bytes]], None]:
+        """The next download runs while the caller decodes, also after the last of `records`."""
+        downloads = (
+            asyncio.create_task(self._download_segments(item.version, item.segments, is_mirrored))
+            for item in records
+        )
+        download = next(downloads, None)
+        try:
+            for record in records:
+                segments = await download if download else []
+                if (download := next(downloads, None)) is None:
+                    self._next_segment.request_child(record)
+                yield record, segments
+        finally:
+            if download is not None:
+                download.cancel()
+                await asyncio.gather(download, return_exceptions=True)
 
     def _exclude_archived_versions(
         self, version: int, lineage: list[Version], archived_count: int
@@ -276,6 +302,13 @@ class WeightsSynchronizer:
         await self._evict_files(
             {self._get_segment_path(version, blob): blob.size_bytes for blob in references}
         )
+        if len(references) == 1 and (
+            content := await self._next_segment.take_segment(version, references[0])
+        ):
+            path = self._get_segment_path(version, references[0])
+            with attribute_full_disk(path):
+                await asyncio.to_thread(path.write_bytes, content)
+            return [content]
         return [
             await download_blob(
                 self._client, blob, self._get_segment_path(version, blob), is_mirrored=is_mirrored

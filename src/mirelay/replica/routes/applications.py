@@ -52,7 +52,7 @@ def create_applications(
     forwarder = Forwarder(runtime, session, quotas)
     key = load_key(config.signing_key_file)
     status_api = StatusApi(config, runtime, repair, checkpoint_manager, key.public_key)
-    read_api = ReadApi(runtime, files, key)
+    read_api = ReadApi(runtime, files, key, quotas)
     dashboard_api = DashboardApi(runtime.core, status_api, session)
     presence_api = PresenceApi(runtime, quotas, forwarder, session, key)
     write_api = WriteApi(runtime, quotas, forwarder, session)

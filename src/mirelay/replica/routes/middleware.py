@@ -55,7 +55,7 @@ class ProtocolMiddleware:
                 response = _stream_if_large(response)
             add_ledger_position(self._core, response, is_verified=is_verified)
             if isinstance(response, Download):
-                with _acquire_client_quota(request, self._quotas.downloads), response.retention:
+                with acquire_client_quota(request, self._quotas.downloads), response.retention:
                     await _send_download(request, response, self._pacer)
         except RequestError as error:
             response = create_error_response(error)
@@ -114,7 +114,7 @@ class ProtocolMiddleware:
         require_index(core, min_index)
 
     async def _wait_for_index(self, request: web.Request, min_index: int) -> None:
-        with _acquire_client_quota(request, self._quotas.long_polls):
+        with acquire_client_quota(request, self._quotas.long_polls):
             await wait_until(self._runtime, lambda: self._core.applied_index >= min_index)
         if connection := request.get(CONNECTION):
             await connection.wait_for_dispatch()  # One entry ends all long polls at once.
@@ -152,7 +152,7 @@ def add_ledger_position(
             response.headers[HASH_HEADER] = core.get_entry_hash(core.applied_index)
 
 
-def _acquire_client_quota(
+def acquire_client_quota(
     request: web.Request, limit: ConcurrencyLimit
 ) -> AbstractContextManager[None]:
     """Operator processes, which use the internal port, have no quota."""

@@ -18,9 +18,11 @@ from mirelay.protocol.signing import Purpose, SigningKey
 from mirelay.protocol.types import HASH_PATTERN
 from mirelay.replica.blobs.served_files import ServedFiles
 from mirelay.replica.routes.internal import get_caller_identity
+from mirelay.replica.routes.middleware import acquire_client_quota
 from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.replica.serving.downloads import Download, create_file_download
-from mirelay.replica.serving.http import CONNECTION, create_json_response, parse_integer
+from mirelay.replica.serving.http import CONNECTION, create_json_response, parse_integer, wait_until
+from mirelay.replica.serving.quotas import Quotas
 
 BLOB_PATH = f"/v1/blobs/{{hash:{HASH_PATTERN}}}"
 _MAX_PAGE_BYTES = 512 * 1024  # Each slow reader holds its own copy.
@@ -28,7 +30,10 @@ _CACHE_CONTROL = "public, max-age=31536000, immutable"  # For a URL that contain
 
 
 class ReadApi:
-    def __init__(self, runtime: ReplicaRuntime, files: ServedFiles, key: SigningKey) -> None:
+    def __init__(
+        self, runtime: ReplicaRuntime, files: ServedFiles, key: SigningKey, quotas: Quotas
+    ) -> None:
+        self._quotas = quotas
         self._runtime = runtime
         self._core = runtime.core
         self._files = files
@@ -47,6 +52,7 @@ class ReadApi:
             web.get("/v1/head", self.get_head),
             web.get("/v1/ledger", self.get_entries),
             web.get("/v1/versions", self.get_versions),
+            web.get("/v1/versions/{version}/segment", self.get_segment),
             web.get("/v1/versions/{version}/weights", self.get_weights),
             web.get(
                 f"/v1/versions/{{version}}/weights/{{hash:{HASH_PATTERN}}}",
@@ -111,6 +117,21 @@ class ReadApi:
         start, count = _parse_page(request, first_index=0)
         return create_json_response(self._state.versions[start : start + count])
 
+    async def get_segment(self, request: web.Request) -> Download:
+        """The request for the head's child is held, so that a member needs no round trip."""
+        version = parse_integer("version", request.match_info["version"])
+        if version == self._state.head.version + 1:
+            with acquire_client_quota(request, self._quotas.long_polls):
+                await wait_until(self._runtime, lambda: self._state.head.version >= version)
+            if connection := request.get(CONNECTION):
+                await connection.wait_for_dispatch()  # One entry ends all these requests at once.
+        state = self._state
+        if version > state.head.version or len(segments := state.versions[version].segments) != 1:
+            raise RequestError(
+                ErrorCode.NOT_FOUND, f"Version {version} does not exist, or has no single segment."
+            )
+        return await self._create_blob_download(request, segments[0].hash)
+
     async def get_weights(self, request: web.Request) -> Download:
         """With a hash in its path, the response omits the tensors of the frozen blobs."""
         state, version = self._state, parse_integer("version", request.match_info["version"])
@@ -151,7 +172,9 @@ class ReadApi:
 
     async def get_any_blob(self, request: web.Request) -> Download:
         """For operator processes. It also answers during recovery, since peers may need it."""
-        blob_hash = request.match_info["hash"]
+        return await self._create_blob_download(request, request.match_info["hash"])
+
+    async def _create_blob_download(self, request: web.Request, blob_hash: str) -> Download:
         file = await self._files.find_blob_file(blob_hash)
         # A replica that catches up needs only the release index.
         if file is None and self._is_archived(blob_hash) and not _is_peer_request(request):

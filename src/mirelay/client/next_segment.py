@@ -1,0 +1,64 @@
+"""Requests the next version's segment before that version exists (journal/channels.md).
+
+The nearest replica holds the request, and answers when it learns of the acceptance.
+"""
+
+import asyncio
+import time
+
+from mirelay.client.network_client import NetworkClient
+from mirelay.client.transfers import MAX_DOWNLOAD_CHUNK_BYTES, describe_blob
+from mirelay.client.upload_stream import DURATION_FACTOR, MARGIN_S
+from mirelay.protocol.records import Version
+from mirelay.protocol.types import BlobReference
+
+_SILENCE_TIMEOUT_S = 0.3  # Once the segment is needed. An ordinary download then takes over.
+_MIN_REQUEST_INTERVAL_S = 1.0
+
+
+class NextSegment:
+    """At most one request is in flight, and only while the device is called or has a turn."""
+
+    def __init__(self, client: NetworkClient) -> None:
+        self._client = client
+        self._version: int | None = None
+        self._task: asyncio.Task[bytes | None] | None = None
+        self._progress_time = 0.0
+
+    def request_child(self, parent: Version) -> None:
+        if self._task is not None:
+            self._task.cancel()
+        self._version, self._task = parent.version + 1, None
+        # These need a download in chunks.
+        is_large = any(2 * blob.size_bytes > MAX_DOWNLOAD_CHUNK_BYTES for blob in parent.segments)
+        if not is_large and self._client.link.downlink.max_bytes_per_s is None:
+            self._task = self._client.start_task(self._wait_for_segment(self._version))
+
+    async def take_segment(self, version: int, blob: BlobReference) -> bytes | None:
+        """Return the verified content of `blob`, or None if it does not arrive in time."""
+        if (task := self._task) is None or version != self._version:
+            return None
+        self._task, start_time = None, time.monotonic()
+        bytes_per_s = self._client.link.downlink.bytes_per_s or blob.size_bytes or 1
+        end_time = start_time + DURATION_FACTOR * blob.size_bytes / bytes_per_s + MARGIN_S
+        try:
+            while not task.done():
+                silence_end_time = max(start_time, self._progress_time) + _SILENCE_TIMEOUT_S
+                if (timeout_s := min(silence_end_time, end_time) - time.monotonic()) <= 0:
+                    return None
+                await asyncio.wait([task], timeout=timeout_s)
+        finally:
+            task.cancel()
+        content = None if task.cancelled() else task.result()
+        return content if content is not None and describe_blob(content) == blob else None
+
+    async def _wait_for_segment(self, version: int) -> bytes | None:
+        def record_progress(byte_count: int) -> None:
+            self._progress_time = time.monotonic()
+
+        while self._client.retry_policy.priority_token is not None:
+            retry_time = time.monotonic() + _MIN_REQUEST_INTERVAL_S
+            if content := await self._client.poll_segment(version, record_progress):
+                return content
+            await asyncio.sleep(retry_time - time.monotonic())
+        return None
