@@ -97,7 +97,7 @@ the replica holds, and these routes, which answer `unauthorized` to any other ca
 | `POST /internal/v1/jobs` (L) | Validator | `JobPoll`. Without `job_id`, waits for up to 2 s for a `Job` of the given `kinds`. With it, renews that job's lease. The response is the validator's current `Job`, or `null`. |
 | `POST /internal/v1/problems` (L) | Validator | `ValidatorProblem`: why it cannot load the task or the secret data |
 | `POST /internal/v1/clock` | Replica | The caller's reading of the shared clock, which the leader adopts if that clock is older. The response is the leader's reading. |
-| `POST /internal/v1/uploads` (L) | Replica, validator | The list of `BlobReference` that the caller last received. The response lists the stored segments of the pending turns, and is held for up to 2 s while they are the same. Callers fetch them before the submission. |
+| `POST /internal/v1/uploads` (L) | Replica, validator | A list of `UploadCursor`. The response is MessagePack, with one `UploadPart` for each expected upload, and at most 512 KiB of their bytes. It is held for up to 2 s until an upload is complete or has passed a multiple of 256 KiB ([why](streamed-uploads.md)). |
 | `POST /internal/v1/poll-batches` (L) | Replica | Up to 128 polls whose signatures the caller has verified. The response lists the status and body for each. |
 | `POST /internal/v1/request-batches` (L) | Replica | The same for signed requests |
 

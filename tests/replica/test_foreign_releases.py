@@ -96,5 +96,7 @@ async def test_replica_that_knows_of_its_conflict_releases_nothing(conflict, exp
     runtime.core.is_serving, files.find_blob_file.return_value = False, None
     runtime.core.inventory.get_release_index.return_value = LOST_HISTORY_LENGTH
     with pytest.raises(RequestError) as error:
-        await ReadApi(runtime, files, Mock(), Mock()).get_any_blob(Mock(match_info={"hash": SEGMENT.hash}))
+        await ReadApi(runtime, files, Mock(), Mock()).get_any_blob(
+            Mock(match_info={"hash": SEGMENT.hash})
+        )
     assert error.value.body.ledger_index == expected_index

@@ -1,0 +1,61 @@
+"""A called device downloads a delta without asking after its acceptance, and while it decodes."""
+
+import asyncio
+import threading
+
+import pytest
+from aiohttp import web
+
+from mirelay.client import synchronizer as synchronizer_module
+from tests.client.mock_network import withhold_response
+from tests.support.client.slow_paths import REPLY
+from tests.support.client.synchronizer import check_version
+from tests.support.waiting import TIMEOUT_S, wait_until
+
+
+@pytest.mark.parametrize(("behavior", "blob_count"), [("intact", 0), ("altered", 1), ("silent", 1)])
+async def test_only_an_intact_early_segment_replaces_the_download(
+    mock, client, synchronizer, monkeypatch, behavior, blob_count
+):
+    async def serve_segment(request, handler):
+        if request.path != "/v1/versions/2/segment":
+            return await handler(request)
+        if behavior == "silent":
+            await withhold_response(request, handler)
+        content = mock.blobs[mock.versions[2].segments[0].hash]
+        return web.Response(body=content if behavior == "intact" else content[::-1])
+
+    if behavior != "silent":
+        monkeypatch.setattr("mirelay.client.next_segment._SILENCE_TIMEOUT_S", TIMEOUT_S)
+        monkeypatch.setattr("mirelay.client.next_segment.MARGIN_S", TIMEOUT_S)
+    mock.append_turns(2)
+    mock.intercept_all(serve_segment)
+    client.retry_policy.record_presence_reply(REPLY)
+    await synchronizer.get_weights(1)
+    await wait_until(lambda: asyncio.sleep(0, mock.list_requests("/2/segment")))
+    assert await check_version(mock, synchronizer, 2) == (set(), blob_count)
+
+
+async def test_client_without_a_call_requests_no_early_segment(mock, synchronizer):
+    mock.append_turns(2)
+    for version in (1, 2):
+        await synchronizer.get_weights(version)
+    assert mock.list_requests("/segment") == []
+
+
+async def test_next_download_starts_during_a_decode(mock, synchronizer, monkeypatch):
+    mock.append_turns(2)
+    is_requested, apply_segments = threading.Event(), synchronizer_module.apply_segments
+
+    async def record_request(request, handler):
+        if mock.versions[2].segments[0].hash in request.path:
+            is_requested.set()
+        return await handler(request)
+
+    def apply_after_request(*arguments, **options):
+        assert is_requested.wait(TIMEOUT_S)
+        return apply_segments(*arguments, **options)
+
+    mock.intercept_all(record_request)
+    monkeypatch.setattr(synchronizer_module, "apply_segments", apply_after_request)
+    assert await check_version(mock, synchronizer, 2) == ({0}, 2)
