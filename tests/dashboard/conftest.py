@@ -9,7 +9,7 @@ from playwright.async_api import async_playwright, expect
 from mirelay.simulation.cluster.local import reserve_ports
 from tests.dashboard.pages import VIEWPORT
 from tests.support.networks import connect_network, run_replicas
-from tests.support.nginx import require_program, run_nginx
+from tests.support.programs import require_program, run_nginx
 from tests.support.waiting import TIMEOUT_S
 
 DOCUMENT_PATH = Path(__file__).parents[2] / "docs" / "deployment.md"

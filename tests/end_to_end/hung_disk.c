@@ -1,5 +1,6 @@
 /* For LD_PRELOAD. Reads below READ_DIRECTORY block while the file READ_TRIGGER exists,
- * and syncs below SYNC_DIRECTORY while SYNC_TRIGGER exists. */
+ * and so do positioned reads below PREAD_DIRECTORY. Syncs below SYNC_DIRECTORY block while
+ * SYNC_TRIGGER exists. */
 #define _GNU_SOURCE
 #include <errno.h>
 #include <stdio.h>
@@ -32,7 +33,7 @@ ssize_t read(int descriptor, void *buffer, size_t size) {
 }
 
 ssize_t pread64(int descriptor, void *buffer, size_t size, off64_t offset) {
-    wait_for_disk(descriptor, getenv("READ_DIRECTORY"), getenv("READ_TRIGGER"));
+    wait_for_disk(descriptor, getenv("PREAD_DIRECTORY"), getenv("READ_TRIGGER"));
     return syscall(SYS_pread64, descriptor, buffer, size, offset);
 }
 

@@ -10,8 +10,8 @@ import pytest
 from mirelay.protocol import commands
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Role
-from tests.dashboard.conftest import require_program
 from tests.support.end_to_end.replication import kill_replicas
+from tests.support.programs import require_program
 
 RECOVERY_TIMEOUT_S = 45  # The leader's commit timeout is 10 s.
 
@@ -31,6 +31,8 @@ async def test_followers_commit_beside_a_leader_with_a_hung_disk(start_network, 
             "LD_PRELOAD": str(library_path),
             # A blocked read of the log or of the upload would cause an earlier election.
             "READ_DIRECTORY": str(network.get_data_directory(replica_id).blob_directory / "blobs"),
+            # The leader forwards an upload from its partial file.
+            "PREAD_DIRECTORY": str(network.get_data_directory(replica_id).blob_directory),
             "SYNC_DIRECTORY": str(directory),
             "READ_TRIGGER": str(tmp_path / f"hang-reads-{replica_id}"),
             "SYNC_TRIGGER": str(tmp_path / f"hang-syncs-{replica_id}"),

@@ -19,7 +19,7 @@ from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.signing import Purpose, SigningKey
 from mirelay.protocol.tls_contexts import TrafficClass, get_public_client_context
 from mirelay.simulation.cluster.processes import reserve_ports
-from tests.support.nginx import run_nginx
+from tests.support.programs import run_nginx
 from tests.support.waiting import TIMEOUT_S, wait_until
 
 

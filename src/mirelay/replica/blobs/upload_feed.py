@@ -31,6 +31,7 @@ class UploadFeed:
         self._runtime = runtime
         self._core = runtime.core
         self._blobs = blobs
+        self._read_lock = asyncio.Lock()  # A disk that hangs then occupies only one thread.
 
     @property
     def routes(self) -> list[web.RouteDef]:
@@ -69,9 +70,10 @@ class UploadFeed:
             byte_count = 0 if is_stored else max_bytes
         if byte_count > 0:
             name = get_partial_name(progress.turn_id, segment.hash)
-            data = await asyncio.to_thread(
-                self._blobs.read_unverified_range, segment.hash, name, offset, byte_count
-            )
+            async with self._read_lock:
+                data = await asyncio.to_thread(
+                    self._blobs.read_unverified_range, segment.hash, name, offset, byte_count
+                )
             if not data:  # The upload was discarded, so the next poll must be held.
                 scheduler.record_upload_progress(segment, progress.turn_id, 0)
         return UploadPart(segment, offset, data, is_stored)

@@ -1,4 +1,4 @@
-"""An nginx process with one server."""
+"""Programs of the system that tests need."""
 
 import asyncio
 import os
