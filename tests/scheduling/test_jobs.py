@@ -136,13 +136,14 @@ def test_only_validator_audits_its_own_verdict():
     assert poll_for_job(create_job_table(is_accepted=True), 0, 0) == "audit-1"
 
 
-def test_job_of_a_silent_validator_moves_to_another():
-    table = create_job_table(is_accepted=False, gate_timeout_ms=60_000)
-    assert poll_for_job(table, 0, 0) == "gate-1"
-    assert table.record_poll(0, "gate-1", 3000).job_id == "gate-1"
-    assert poll_for_job(table, 1, 6999) is None
-    assert poll_for_job(table, 1, 7000) == "gate-1"
-    assert table.record_poll(0, "gate-1", 7100) is None
+@pytest.mark.parametrize(("job_id", "timeout_ms"), [("gate-1", 1501), ("audit-1", 4000)])
+def test_job_of_a_silent_validator_moves_to_another(job_id, timeout_ms):
+    table = create_job_table(is_accepted=job_id == "audit-1", gate_timeout_ms=60_000)
+    assert poll_for_job(table, 0, 0) == job_id
+    assert table.record_poll(0, job_id, 1000).job_id == job_id
+    assert poll_for_job(table, 1, 999 + timeout_ms) is None
+    assert poll_for_job(table, 1, 1000 + timeout_ms) == job_id
+    assert table.record_poll(0, job_id, 1100 + timeout_ms) is None
 
 
 def test_heartbeats_do_not_keep_an_overdue_job():

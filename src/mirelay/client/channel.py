@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import math
 import time
 from collections import deque
 from collections.abc import Callable, Mapping
@@ -17,7 +16,7 @@ from mirelay.protocol.api import INDEX_HEADER, PRESENCE_PATH
 from mirelay.protocol.lenient_json import LenientDecoder
 
 _OPENING_TIMEOUT_S = 10.0
-_OPENING_ROUND_TRIP_COUNT = 3  # For TCP, TLS and the upgrade.
+_PING_COUNT = 4  # In sequence, after the opening. The fastest measures the round trip.
 _MAX_MESSAGE_BYTES = 16 * 1024 * 1024
 _MAX_PUSH_AGE_S = 0.25  # A reply on another route may have followed an older one.
 _RECENT_POLL_COUNT = 16
@@ -45,7 +44,7 @@ class Channel:
         """A pushed reply is used only if it reflects the ledger index `get_min_index()`."""
         self.url = url
         self.peer_certificate: Mapping[str, Any] | None = None
-        self.round_trip_s = math.inf
+        self.round_trip_s: float | None = None
         self.is_retired = False
         self._get_min_index = get_min_index
         self._socket: aiohttp.ClientWebSocketResponse | None = None
@@ -63,20 +62,18 @@ class Channel:
 
     async def run_connection(self, session: aiohttp.ClientSession, **options: Any) -> bool:
         """Return at the end of the channel whether it was refused. This closes `session`."""
-        start_time = time.monotonic()
         try:
             async with session, asyncio.timeout(_OPENING_TIMEOUT_S) as self._timeout:
                 try:
                     self._socket = socket = await session.ws_connect(
                         self.url.rstrip("/") + channel.CHANNEL_PATH,
                         max_msg_size=_MAX_MESSAGE_BYTES,
+                        autoping=False,
                         **options,
                     )
                     self.peer_certificate = socket.get_extra_info("peercert")
-                    self.round_trip_s = (time.monotonic() - start_time) / _OPENING_ROUND_TRIP_COUNT
                     self._update_timeout()
-                    while (message := await socket.receive()).type is aiohttp.WSMsgType.BINARY:
-                        self._receive_response(message.data)
+                    await self._receive_messages(socket)
                 finally:
                     self.is_retired, self._timeout = True, None
                     for waiter in self._waiters.values():
@@ -98,9 +95,9 @@ class Channel:
         """With `accepts_push`, a changed reply to an earlier poll also answers this one."""
         if self._socket is None or self.is_retired:
             raise aiohttp.ServerDisconnectedError
-        exchange_id, start_time = next(self._exchange_ids), time.monotonic()
+        exchange_id = next(self._exchange_ids)
         waiter = self._waiters[exchange_id] = _Waiter()
-        if is_poll := path == PRESENCE_PATH:
+        if path == PRESENCE_PATH:
             self._poll_ids.append(exchange_id)
             self._push_waiter = waiter if accepts_push else None
             self._deliver_push()
@@ -110,8 +107,6 @@ class Channel:
             await self._socket.send_bytes(channel.encode_message(head, body))
             if (response := await waiter) is None:
                 raise aiohttp.ServerDisconnectedError
-            if not is_poll:
-                self.round_trip_s = min(self.round_trip_s, time.monotonic() - start_time)
             return response
         finally:
             waiter.cancel()
@@ -124,6 +119,23 @@ class Channel:
             delay_s = 0 if self.is_retired else channel.IDLE_TIMEOUT_S / 2
             end_time = asyncio.get_running_loop().time() + delay_s
             self._timeout.reschedule(None if self._waiters else end_time)
+
+    async def _receive_messages(self, socket: aiohttp.ClientWebSocketResponse) -> None:
+        ping_time, ping_count = time.monotonic(), 1
+        await socket.ping()
+        async for message in socket:
+            if message.type is aiohttp.WSMsgType.BINARY:
+                self._receive_response(message.data)
+            elif message.type is aiohttp.WSMsgType.PING:
+                await socket.pong(message.data)
+            elif message.type is aiohttp.WSMsgType.PONG:
+                duration_s = time.monotonic() - ping_time
+                self.round_trip_s = min(duration_s, self.round_trip_s or duration_s)
+                if ping_count < _PING_COUNT:
+                    ping_time, ping_count = time.monotonic(), ping_count + 1
+                    await socket.ping()
+            else:
+                return
 
     def _receive_response(self, message: bytes) -> None:
         head_json, body = channel.split_message(message)

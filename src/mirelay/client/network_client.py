@@ -476,12 +476,19 @@ class NetworkClient(BaseClient):
         `secret_data_hash` names the validator's dataset. The default is that of the genesis record.
         """
         secret_data_hash = secret_data_hash or (await self.get_genesis()).task.secret_data_hash
-        poll = JobPoll(secret_data_hash, job_id, MAX_RULES_VERSION, kinds)
+
+        def create_poll() -> JobPoll:
+            leader_id = self.leader_id
+            channel = None if leader_id is None else self._transport.find_channel(leader_id)
+            round_trip_s = channel.round_trip_s if channel else None
+            round_trip_ms = None if round_trip_s is None else round(1000 * round_trip_s)
+            return JobPoll(secret_data_hash, job_id, MAX_RULES_VERSION, kinds, round_trip_ms)
+
         call = ApiCall(
             "POST",
             JOBS_PATH,
             lambda response: _JOB_DECODER.decode(response.body),
-            create_request=lambda: poll,
+            create_request=create_poll,
             needs_leader=True,
             hold_s=MAX_WAIT_MS / 1000 if job_id is None else 0.0,
         )

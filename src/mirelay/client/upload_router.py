@@ -60,7 +60,7 @@ class UploadRouter:
         if (channel := self._transport.find_channel(leader_id)) is None:
             return 0
         stream = UploadStream(
-            self._transport, leader_id, channel.round_trip_s, self._uplink, create_call
+            self._transport, leader_id, channel.round_trip_s or MARGIN_S, self._uplink, create_call
         )
         self._streamed_declaration = declaration
         task = self._transport.connections.start_task(stream.send_segment(segment, on_progress))

@@ -314,6 +314,7 @@ class JobPoll(Message, frozen=True):
     max_rules_version: Positive = 1
     # A validator polls for gates and for other jobs separately, and may hold one of each.
     kinds: tuple[JobKind, ...] = tuple(JobKind)
+    round_trip_ms: Natural | None = None  # To the leader, once the validator's channel is open.
 
 
 class ValidatorProblem(Message, frozen=True):

@@ -1,7 +1,7 @@
 """Distribution of jobs over the validators (journal/validator-scaling.md).
 
-Gates stay on one validator, which has evaluated the next parent. The others audit. Consecutive
-audits share a secret gradient, so each block of versions goes to one validator.
+Gates stay on one validator near the leader, which has the next parent. The others audit.
+Consecutive audits share a secret gradient, so each block of versions goes to one validator.
 """
 
 import math
@@ -29,6 +29,9 @@ from mirelay.scheduling.job_durations import JobDurations
 GATE_RESERVATION_MS = 250
 
 _VALIDATOR_TIMEOUT_MS = 2 * MAX_WAIT_MS
+# Validators renew a claim every second. Another one repeats a gate that has no renewal for so long.
+_GATE_RENEWAL_TIMEOUT_MS = 1500
+_NEAR_MARGIN_MS = 30  # A gate's move to a validator must save more of the round trip than this.
 _AUDIT_BLOCK_SIZE = 8  # The versions that one secret gradient serves.
 _SEARCHED_VERSION_COUNT = 64
 _MAX_CLAIM_COUNT = 3
@@ -60,7 +63,9 @@ class JobTable:
         # Its submission is proposed, and may be uncommitted. The gate runs beside that commit.
         self.proposed_turn: Turn | None = None
         self._job_states: dict[str, _JobState] = {}
+        self.round_trips_ms: dict[int, int] = {}  # As the validators report them, by index.
         self._last_poll_ms: dict[int, int] = {}
+        self._last_gate_poll_ms: dict[int, int] = {}
         self._start_ms = self._last_contact_ms = state.time_ms
         self._durations = {JobKind.GATE: JobDurations(), JobKind.AUDIT: JobDurations()}
 
@@ -123,6 +128,8 @@ class JobTable:
     ) -> Job | None:
         """Renew the claim on `job_id` and return that job. Release other claims of `kinds`."""
         self._last_poll_ms[validator_index] = self._last_contact_ms = time_ms
+        if JobKind.GATE in kinds:
+            self._last_gate_poll_ms[validator_index] = time_ms
         self._update_job_states(time_ms)
         for job_state in self._job_states.values():
             is_dropped = job_state.job.kind in kinds and job_state.job.job_id != job_id
@@ -183,6 +190,7 @@ class JobTable:
             indexes, time_ms, limit_ms, tries_unmeasured=job.kind is JobKind.GATE
         )
         if job.kind is JobKind.GATE:  # The latest auditor has a recent gradient too.
+            indexes -= self._find_far_validators(indexes, time_ms)
             return validator_index in (indexes & gate_indexes or indexes & audit_indexes or indexes)
         if job.kind is not JobKind.AUDIT:
             indexes = indexes - audit_indexes or indexes
@@ -198,6 +206,17 @@ class JobTable:
             indexes = indexes - gate_indexes or indexes
         busy_indexes = {auditors.get(_get_audit_block(turn)) for turn in state.unaudited_turns}
         return validator_index in (indexes & audit_indexes - busy_indexes or indexes)
+
+    def _find_far_validators(self, indexes: set[int], time_ms: int) -> set[int]:
+        """A job and its verdict add a validator's round trip to every version."""
+        round_trips_ms = {
+            index: round_trip_ms
+            for index, round_trip_ms in self.round_trips_ms.items()
+            if index in indexes and index in self._last_gate_poll_ms
+            if time_ms - self._last_gate_poll_ms[index] < _VALIDATOR_TIMEOUT_MS
+        }
+        limit_ms = min(round_trips_ms.values(), default=0) + _NEAR_MARGIN_MS
+        return {index for index, value in round_trips_ms.items() if value > limit_ms}
 
     def _find_recent_validators(self) -> tuple[set[int], dict[int, int]]:
         """Return the validator of the newest gate, if any, and the latest auditor of each block."""
@@ -236,6 +255,9 @@ class JobTable:
             if job_state.job.kind in (*_CHALLENGE_KINDS, JobKind.STEERING):  # These may train.
                 timeout_ms += _TRAINING_TIMEOUT_TURN_COUNT * terms.turn_duration_ms
             is_overdue = time_ms - job_state.changed_ms > timeout_ms
+            if job_state.job.kind is JobKind.GATE:
+                contact_ms = max([job_state.changed_ms, *job_state.renewal_times_ms.values()])
+                is_overdue |= time_ms - contact_ms > _GATE_RENEWAL_TIMEOUT_MS
             is_claimed = job_state.validator_index is not None
             if is_claimed and (is_overdue or job_state.validator_index not in online_indexes):
                 _release_job(job_state, time_ms)

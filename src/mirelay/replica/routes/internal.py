@@ -94,6 +94,8 @@ class InternalApi:
         proposer.rules_support.admit_validator(identity.index, poll.max_rules_version)
         self._require_ledger_generation(identity)
         scheduler = proposer.scheduler
+        if poll.round_trip_ms is not None:
+            scheduler.jobs.round_trips_ms[identity.index] = poll.round_trip_ms
         # A job that began before a rotation may end on the old dataset.
         if poll.job_id is None:
             scheduler.jobs.require_current_secret(identity.index, poll.secret_data_hash)
