@@ -20,6 +20,7 @@ import tomli_w
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.operator.configuration.layout import NetworkLayout
+from mirelay.protocol.rules_versions import MAX_RULES_VERSION
 from mirelay.simulation.cluster.processes import ProcessGroup, reserve_ports
 from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
 
@@ -120,10 +121,12 @@ def write_inputs(ports, is_format_1):
         "initial_training_seconds": 0,
         "pool_funding": 100_000,
         "validator_count": 2,
-        "parameters": {"lease_ms": 8000, "window_ms": 30_000, "expiry_fee": 100},
+        "parameters": {"lease_ms": 8000, "window_ms": 30_000},
         "replicas": [{"port": ports.pop(), "internal_port": ports.pop()} for _ in MACHINES],
         **{name: f"{name}.json" for name in data_names},
     }
+    if "expiry_fee" in Path("src/mirelay/protocol/network.py").read_text():
+        specification["parameters"]["expiry_fee"] = 100
     if is_format_1:
         del specification["initial_training_seconds"]
     Path("network.toml").write_text(tomli_w.dumps(specification))
@@ -198,9 +201,14 @@ def upgrade_contributors(old, new):
 
 
 def export_after_payment(new):
-    """Return the events once a turn with steered limits has been paid, and otherwise None."""
+    """Return the events once a turn with refreshed limits has been paid, and otherwise None."""
     events = new.export_events()
-    new_events = list(itertools.dropwhile(lambda item: item["type"] != "steering_changed", events))
+
+    def precedes_new_report(event):
+        is_report = event["type"] == "steering_changed" and event["steering"]["version"]
+        return not is_report or event["entry_rules_version"] < MAX_RULES_VERSION
+
+    new_events = list(itertools.dropwhile(precedes_new_report, events))
     turn_ids = {event["turn_id"] for event in select_events(new_events, "turn_assigned")}
     closures = select_events(new_events, "turn_closed")
     return (

@@ -13,6 +13,7 @@ import click
 from benchmarks.promise_check.checker import Checker
 from benchmarks.promise_check.faults import LINK_FAULT_KINDS, FaultInjector
 from benchmarks.promise_check.host import Host
+from benchmarks.promise_check.ledger_checker import QUALITY_PREFIX
 from benchmarks.promise_check.mutations import list_undetected_mutations
 from benchmarks.promise_check.network import NODES, PORT_COUNT, REPLICAS, Network
 from benchmarks.promise_check.phases import PHASES, SERVER_FAULT_PHASES
@@ -22,6 +23,7 @@ from benchmarks.promise_check.workloads import create_workload
 from mirelay.simulation.cluster.processes import ProcessGroup, reserve_ports
 
 _FIRST_PORT = 7400
+_QUALITY_EXIT_CODE = 3
 # A run fails unless each of these occurred before the restore.
 _REQUIRED_COVERAGE = (
     "overlapping dropouts",
@@ -139,14 +141,20 @@ def run_all_nodes(
 
 
 def report_histories(directory: Path) -> None:
-    failure_count, scripted_ids = 0, frozenset()
+    failure_count, quality_failure_count, scripted_ids = 0, 0, frozenset()
     for path in (directory / "history-1.jsonl", directory / "history-2.jsonl"):
         records = [json.loads(line) for line in path.read_text().splitlines()]
         checker = Checker(records, scripted_ids).check_history()
         scripted_ids = checker.scripted_ids
         report = {"coverage": checker.coverage, "check_counts": checker.check_counts}
-        report["violations"] = {name: items[:3] for name, items in checker.violations.items()}
-        failure_count += sum(map(len, checker.violations.values()))
+        report |= {"violations": {}, "quality_failures": {}}
+        for name, items in checker.violations.items():
+            if name.startswith(QUALITY_PREFIX):
+                report["quality_failures"][name] = items[:3]
+                quality_failure_count += len(items)
+            else:
+                report["violations"][name] = items[:3]
+                failure_count += len(items)
         if path.stem == "history-1":
             required = _REQUIRED_COVERAGE if checker.has_frozen_blobs else _SYNTHETIC_COVERAGE
             required = _SERVER_FAULT_COVERAGE if checker.is_server_only else required
@@ -160,6 +168,11 @@ def report_histories(directory: Path) -> None:
             break
     if failure_count:
         raise click.ClickException(f"{failure_count} checks failed.")
+    if quality_failure_count:
+        click.echo(
+            f"The promises hold, but {quality_failure_count} quality checks failed.", err=True
+        )
+        sys.exit(_QUALITY_EXIT_CODE)
 
 
 @click.group()

@@ -18,6 +18,7 @@ from mirelay.ledger.rules.pay_scale import derive_pay_scale
 Json = dict[str, Any]
 
 HARM_BEHAVIORS = ("harm", "stale_harm")
+QUALITY_PREFIX = "quality: "  # Of the checks on validators' statistical tests, which can err.
 
 _MAX_LOSS_RISE = 1.4  # Of one version, on the check's own task (journal/promise-check.md).
 _NEXT_RELEASE_REWARD = 1  # For any paid score.
@@ -341,9 +342,10 @@ class LedgerChecker:
             is_current = is_member and turn["parent_version"] == head
             self._check("2: trained on the head", is_current, event)
             self._failure_counts[turn["account_id"]] = 0
-            is_valid = turn.get("behavior") not in ("wrong_hash", *HARM_BEHAVIORS)
-            is_valid &= turn.get("loss_rise", 0) <= _MAX_LOSS_RISE
-            self._check("no invalid or harmful turn is accepted", is_valid, event)
+            self._check("no invalid turn is accepted", turn.get("behavior") != "wrong_hash", event)
+            is_harmless = turn.get("behavior") not in HARM_BEHAVIORS
+            is_harmless &= turn.get("loss_rise", 0) <= _MAX_LOSS_RISE
+            self._check(f"{QUALITY_PREFIX}no harmful turn is accepted", is_harmless, event)
             expected_hash, report = turn["submission"]["weights_hash"], turn.get("report_gate", {})
             if (percent := report.get("scale_percent", 100)) < 100:
                 expected_hash = report["weights_hash"]
@@ -419,7 +421,9 @@ class LedgerChecker:
         is_due = entry["time_ms"] >= turn["end_ms"] and not turn["challenge_count"]
         self._check("4: paid after all reviews", is_due and "report_audit" in turn, event)
         terms = turn["terms"]
-        reward = 0 if turn.get("behavior") in HARM_BEHAVIORS else turn.get("expected_reward", 0)
+        if turn.get("behavior") in HARM_BEHAVIORS:
+            self._check(f"{QUALITY_PREFIX}a harmful turn earns nothing", not event["reward"], event)
+        reward = turn.get("expected_reward", 0)
         if terms["is_next_release"]:
             reward = min(reward, _NEXT_RELEASE_REWARD)
         self.coverage[f"paid with is_next_release={terms['is_next_release']}"] += (

@@ -159,7 +159,12 @@ def _list_mutations(records: list[Json]) -> list[tuple[str, Json, Json]]:
             {"account_id": ""},
         ),
         (
-            "no invalid or harmful turn is accepted",
+            "no invalid turn is accepted",
+            find_last(kind="label"),
+            {"turn_id": paid["turn_id"], "behavior": "wrong_hash"},
+        ),
+        (
+            "quality: no harmful turn is accepted",
             find_last(kind="label"),
             {"turn_id": paid["turn_id"], "loss_rise": 1000},
         ),

@@ -140,7 +140,7 @@ async def _measure_recipe(
         if recipe.is_preconditioned and metric is None:
             raise ConfigError(
                 f"optimizer={recipe.optimizer} needs a metric. Validators publish one a few "
-                "versions after `mirelay network activate-rules`."
+                "versions after an upgrade."
             )
         if recipe.is_preconditioned and "learning_rate" not in fields:
             rate = find_initial_rate(runner, recipe, head, metric, dataset, generator)

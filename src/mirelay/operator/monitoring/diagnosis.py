@@ -43,9 +43,8 @@ _REMEDIES = {
         "for collections that mix classes. If the accounts cheat, run `mirelay network exclude`."
     ),
     "turns_failing": (
-        "Under rules version 5, validators lower a steered rate, so run `mirelay network "
-        "activate-rules` if they are inactive. Otherwise lower learning_rate with `mirelay network "
-        "set-recipe`. Contributors that have stopped must start again."
+        "Validators halve a rate that is unstable. If that does not help, lower learning_rate with "
+        "`mirelay network set-recipe`. Contributors that have stopped must start again."
     ),
     "queue_empty": "Give contributors the output of `mirelay network link`.",
     "nobody_online": (
