@@ -62,9 +62,10 @@ class PreconditionedOptimizer(Optimizer):
         for parameter, metric in self._metrics.items():
             if parameter.grad is not None:
                 gradient = parameter.grad.to_dense()
-                directions[parameter] = direction = self._compute_direction(metric, gradient)
+                direction = self._compute_direction(metric, gradient)
                 slope += float(gradient.flatten() @ direction.flatten())
-                parameter.grad = None
+                # The next tensor reuses the pages of `direction`, and faults in no new ones.
+                directions[parameter], parameter.grad = gradient.copy_(direction), None
         step_size = self.param_groups[0]["lr"] * self._loss_sum / slope if slope else 0.0
         if abs(step_size) > _MAX_STEP_SIZE:  # torch would raise. The self-check finds the result.
             step_size = math.inf
