@@ -120,7 +120,7 @@ def list_commands(layout: NetworkLayout, voucher_count: int) -> list[list[str]]:
         backup create {layout.get_config_path(Role.REPLICA, 0)} backup
         backup verify backup
         network recipe
-        network set-recipe export_version_count=8 --explanation benchmark
+        network set-recipe decay_version_count=80 --explanation benchmark
         network activate-rules
         network accept-restore
         mirror publish mirror --invite {invite}

@@ -3,7 +3,7 @@
     python benchmarks/trained_layers.py DATA MODEL TASK --block-count 3
 
 DATA has `training`, `secret`, `test` and `collections/*`, as directories or as JSONL files.
-The chain has the product's recipe, steering and codec, and no gate.
+The chain has the product's recipe, first metric and codec, and no gate.
 """
 
 import argparse
@@ -12,7 +12,6 @@ import time
 from pathlib import Path
 
 import numpy as np
-from msgspec.structs import replace
 
 from mirelay.cli.network.phase_reporter import PhaseReporter
 from mirelay.operator.configuration.specification import NetworkSpecification, ReplicaSpecification
@@ -20,17 +19,13 @@ from mirelay.operator.genesis.fitting import ModelFitter
 from mirelay.operator.genesis.inputs import load_specified_task, load_training_inputs
 from mirelay.operator.genesis.phases import PhaseRunner
 from mirelay.operator.genesis.staging import stage_inputs
-from mirelay.protocol.steering import Steering
 from mirelay.tasks.compute.backend_selection import select_training_backend
 from mirelay.tasks.pretrained.tuning import list_blocks
 from mirelay.tasks.training.quality import measure_quality
 from mirelay.tasks.training.recipe import create_recipe
 from mirelay.tasks.training.recipe_training import train_recipe_turn
-from mirelay.validation.rate_steering import steer_recipe
-from mirelay.weights.model_weights import average_weights
+from mirelay.weights.average import RunningAverage
 from mirelay.weights.segment import encode_turn, get_turn_byte_budget
-
-KEPT_VERSION_COUNT = 12
 
 
 class Subset:
@@ -96,7 +91,7 @@ def run_chain(specification, arguments):
     runner.evaluation_backend = runner.training_backend
     weights, recipe, metric = create_version_0(specification, inputs, arguments.version_0)
     parameters = specification.create_uncalibrated_parameters()
-    versions, steering, factor, seconds, example_count = [weights], Steering(), 1.0, 0.0, 0
+    versions, average, seconds, example_count = [weights], RunningAverage(weights.copy()), 0.0, 0
     paths = sorted((arguments.data / "collections").iterdir())[: arguments.turn_count]
     for version, path in enumerate(paths, start=1):
         dataset, head = runner.task.load_dataset(path), versions[-1]
@@ -104,36 +99,22 @@ def run_chain(specification, arguments):
         if arguments.block_count:
             runner.compute_losses(head, dataset, indices)  # It caches the frozen layers.
         start_time = time.process_time()
-        steered = replace(recipe, learning_rate=factor * recipe.learning_rate)
-        parents = versions[-parameters.pipeline_depth :]
         child = train_recipe_turn(
-            runner, steered, parents, version - 1, dataset, indices, metric=metric
+            runner, recipe, versions, version - 1, dataset, indices, metric=metric
         )
         seconds += time.process_time() - start_time
         example_count += len(indices)
         _, child = encode_turn(head, head.compute_hash(), 1, child, parameters.bits_per_parameter)
-        versions = [*versions, child][-KEPT_VERSION_COUNT:]
-        if version == steering.next_version and version < len(paths) and recipe.is_preconditioned:
-            factor, new_metric = steer_recipe(
-                runner,
-                recipe,
-                inputs.secret_data,
-                versions,
-                version=version,
-                previous_version=steering.version,
-                rate_factor=factor,
-                has_metric=True,
-                generator=generator,
-            )
-            steering, metric = Steering(version=version), new_metric or metric
+        versions = [*versions, child][-parameters.pipeline_depth :]
+        average.add_weights(child)
     test_data = runner.task.load_dataset(find_split(arguments.data, "test"))
-    export = average_weights(versions[-recipe.count_export_versions(len(paths)) :])
+    export = average.weights
     indices = np.arange(len(test_data))
     return {
         "parameter_count": weights.manifest.parameter_count,
         "upload_bytes": get_turn_byte_budget(weights.manifest, parameters.bits_per_parameter),
         "examples_per_cpu_second": example_count / seconds,
-        "rates": [recipe.learning_rate, factor * recipe.learning_rate],
+        "rate": recipe.learning_rate,
         "initial_quality": measure_quality(runner, weights, test_data, indices),
         "export_quality": measure_quality(runner, export, test_data, indices),
     }

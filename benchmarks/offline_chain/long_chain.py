@@ -1,6 +1,7 @@
-"""Runs JOBS on the file that `pooled_tokens` writes. Each job's seed also splits the examples.
+"""Runs JOBS on the file that `pooled_tokens` or `dialogue_tokens` writes.
 
-It prints one result for each job, and reports each block of 100 turns to standard error.
+Each job's seed also splits the examples. It prints one result for each job, and reports each block
+of 100 turns to standard error.
 """
 
 import json
@@ -13,6 +14,7 @@ import safetensors.torch
 import torch
 
 from benchmarks.offline_chain.__main__ import run_job
+from benchmarks.offline_chain.dialogue_tokens import DialogueDataset, DialogueTokenTask
 from benchmarks.offline_chain.pooled_tokens import PooledTokenTask, TokenDataset
 from mirelay.operator.configuration.specification import NetworkSpecification, ReplicaSpecification
 from mirelay.operator.genesis.inputs import TrainingInputs
@@ -34,13 +36,28 @@ _DATASET_SETTINGS = {
     "size_exponent": 5,
     "group_concentration": 0.3,
 }
+_DIALOGUE_SETTINGS = {
+    "test_example_count": 2048,
+    "cheater_example_count": 2048,
+    "group_concentration": 0.01,
+}
 
 
 class TokenWorkload:
     """Like `Workload`. Every `narrow_interval`-th collection has only one class."""
 
     def __init__(self, path, seed, *, block_count=1, narrow_interval=0, **dataset_settings):
-        source = TokenDataset(**safetensors.torch.load_file(path))
+        torch.manual_seed(seed)
+        tensors = safetensors.torch.load_file(path)
+        if "vocabulary" in tensors:
+            task = DialogueTokenTask(tensors.pop("vocabulary"), block_count)
+            source, dataset_settings = (
+                DialogueDataset(tensors),
+                _DIALOGUE_SETTINGS | dataset_settings,
+            )
+        else:
+            task = PooledTokenTask(int(tensors["labels"].max()) + 1, block_count)
+            source = TokenDataset(tensors)
         settings = DatasetSettings(**_DATASET_SETTINGS | dataset_settings)
         split = split_dataset(source, settings, seed)
         collections = [
@@ -54,16 +71,13 @@ class TokenWorkload:
         self.test_data, self.cheater_data, training_data, secret_data = map(
             source.select_examples, (split.test, split.cheater, split.training, split.secret)
         )
-        torch.manual_seed(seed)
-        self.runner = runner = ModelRunner(
-            PooledTokenTask(int(source.labels.max()) + 1, block_count)
-        )
+        self.runner = runner = ModelRunner(task)
         runner.training_backend = runner.evaluation_backend = Backend(precision="bfloat16")
         weights = runner.create_initial_weights(seed)
         self.inputs = TrainingInputs(runner, weights, True, training_data, secret_data)
         self.specification = NetworkSpecification(
             name="benchmark",
-            task=f"{PooledTokenTask.__module__}:{PooledTokenTask.__name__}",
+            task=f"{type(task).__module__}:{type(task).__name__}",
             training_data=path,
             secret_data=path.with_name("secret"),
             turn_seconds=60,
@@ -76,7 +90,9 @@ class TokenWorkload:
 def _add_narrow_collections(source, collections, interval, concentration, seed):
     generator, sizes = np.random.default_rng(seed), np.array([*map(len, collections)])
     remaining, narrow = generator.permutation(np.concatenate(collections)), []
-    classes = np.resize(generator.permutation(source.labels.unique()), len(sizes[::interval]))
+    classes = np.resize(
+        generator.permutation(np.unique(source.get_groups(remaining))), len(sizes[::interval])
+    )
     for label, size in zip(classes, sizes[::interval], strict=True):
         positions = np.flatnonzero(source.get_groups(remaining) == label)[:size]
         narrow.append(remaining[positions])
@@ -89,7 +105,7 @@ def _add_narrow_collections(source, collections, interval, concentration, seed):
 @click.command(help=__doc__)
 @click.argument("data_path", type=click.Path(exists=True, path_type=Path))
 @click.argument("jobs", type=click.File(), default="-")
-@click.option("--block-count", default=1, help="As for `pooled_tokens`.")
+@click.option("--block-count", default=1, help="With which the file was written.")
 @click.option("--narrow-interval", default=0, help="Of the collections with one class.")
 @click.option("--dataset", default="{}", help="Fields of a scenario's [dataset], as JSON.")
 @click.option("--model-directory", type=Path, help="Stores version 0 of each seed and recipe.")

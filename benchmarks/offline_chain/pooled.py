@@ -5,13 +5,12 @@ import numpy as np
 from benchmarks.offline_chain.jobs import OperatorJob
 from benchmarks.offline_chain.workload import JoinedDataset
 from mirelay.operator.genesis.head import compute_features, fit_head
-from mirelay.tasks.metric.measurement import measure_metric
+from mirelay.tasks.metric.measurement import METRIC_EXAMPLE_COUNT, measure_metric
 from mirelay.tasks.training.bias_refit import find_head
 from mirelay.tasks.training.recipe import create_recipe
 from mirelay.tasks.training.recipe_training import start_recipe_session
 
 _WARMUP_SHARE = 0.05
-_METRIC_EXAMPLE_COUNT = 1024
 _METRIC_STEP_SHARES = 0.04, 0.25
 
 
@@ -31,7 +30,7 @@ def train_pooled(workload, job):
     for stage in filter(len, np.split(steps, [int(share * step_count) for share in shares])):
         unread = order[stage[0] * recipe.batch_size :]
         if recipe.is_preconditioned:
-            sample = unread[:_METRIC_EXAMPLE_COUNT]
+            sample = unread[:METRIC_EXAMPLE_COUNT]
             metric = measure_metric(runner, weights, dataset, sample, recipe.metric)
         with start_recipe_session(
             runner, recipe, weights, dataset, unread, seed=job.seed, metric=metric

@@ -34,27 +34,27 @@ class TopBlocks(nn.Module):
 
 
 class TokenDataset:
-    def __init__(self, activations, labels):
-        self.activations, self.labels = activations, labels
+    def __init__(self, tensors):
+        self.tensors = tensors
 
     def __len__(self):
-        return len(self.labels)
+        return len(self.tensors["labels"])
 
     def load_batch(self, indices):
-        return {"activations": self.activations[indices], "labels": self.labels[indices]}
+        return {name: tensor[indices] for name, tensor in self.tensors.items()}
 
     def get_groups(self, indices):
-        return self.labels.numpy()[indices]
+        return self.tensors["labels"].numpy()[indices]
 
     def get_example_ids(self):
-        rows = self.activations.view(torch.uint8).numpy()
+        rows = self.tensors["activations"].view(torch.uint8).numpy()
         return np.frombuffer(b"".join(blake3(row.tobytes()).digest(8) for row in rows), np.uint64)
 
     def select_examples(self, indices):
-        return TokenDataset(**self.load_batch(indices))
+        return type(self)(self.load_batch(indices))
 
     def compute_fingerprint(self):
-        return blake3(safetensors.torch.save(vars(self))).hexdigest()
+        return blake3(safetensors.torch.save(self.tensors)).hexdigest()
 
 
 class PooledTokenTask:
@@ -68,10 +68,10 @@ class PooledTokenTask:
         return copy.deepcopy(self._model)
 
     def get_recipe_defaults(self, is_pretrained):
-        return {"optimizer": "whitened-muon"}
+        return {"optimizer": "natural"}
 
     def load_dataset(self, path):
-        return TokenDataset(**safetensors.torch.load_file(path))
+        return TokenDataset(safetensors.torch.load_file(path))
 
     def compute_logits(self, model, batch):
         return model(batch["activations"])
@@ -81,7 +81,8 @@ class PooledTokenTask:
         return functional.cross_entropy(logits, batch["labels"], reduction="none")
 
     def flip_labels(self, dataset):
-        return TokenDataset(dataset.activations, (dataset.labels + 1) % len(self.class_names))
+        labels = (dataset.tensors["labels"] + 1) % len(self.class_names)
+        return TokenDataset(dataset.tensors | {"labels": labels})
 
 
 @torch.no_grad()
@@ -106,8 +107,8 @@ def convert_photos(photo_directory, output_path, block_count):
     labels = np.unique([path.parent.name for path in paths], return_inverse=True)[1]
     batches = np.array_split(paths, len(paths) // _CONVERSION_BATCH_SIZE + 1)
     activations = torch.cat([compute_activations(backbone, item, block_count) for item in batches])
-    dataset = TokenDataset(activations, torch.from_numpy(labels))
-    safetensors.torch.save_file(vars(dataset), output_path)
+    tensors = {"activations": activations, "labels": torch.from_numpy(labels)}
+    safetensors.torch.save_file(tensors, output_path)
 
 
 if __name__ == "__main__":

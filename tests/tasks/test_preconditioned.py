@@ -12,6 +12,7 @@ from mirelay.tasks.metric.measurement import measure_metric
 from mirelay.tasks.metric.settings import MetricSettings
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.task import TaskError
+from mirelay.tasks.training.preconditioned import PreconditionedOptimizer
 from mirelay.tasks.training.recipe import create_recipe
 from mirelay.tasks.training.recipe_training import (
     run_recipe_step,
@@ -147,7 +148,7 @@ def test_default_recipe_trains_a_sequence_model(tmp_path, model_type, precision)
     )
     runner.training_backend = runner.evaluation_backend = Backend(precision=precision)
     recipe, indices = create_recipe(runner.task), np.arange(len(dataset))
-    assert recipe.optimizer == "whitened-muon"
+    assert recipe.optimizer == ("whitened-muon" if model_type == "whisper" else "natural")
     metric = measure_metric(runner, weights, dataset, indices)
     recipe = replace(recipe, learning_rate=0.03)
     trained = train_recipe_turn(runner, recipe, [weights], 0, dataset, indices, metric=metric)
@@ -166,3 +167,11 @@ def test_inputs_of_a_conv1d_are_its_rows(tmp_path):
 def test_rate_without_an_optimizer_selects_adamw(tmp_path):
     recipe = create_recipe(import_chat(tmp_path)[0].task, {"learning_rate": 1e-4})
     assert (recipe.optimizer, recipe.rebase_alpha) == ("adamw", 0.7)
+
+
+@pytest.mark.parametrize(("example_count", "expected"), [(40, 1), (129, 1), (190, 1), (200, 2)])
+def test_update_count_is_the_nearest_to_the_collection_size(example_count, expected):
+    network = Network(update_example_count=128, batch_size=8)
+    with mock.patch.object(PreconditionedOptimizer, "step", autospec=True) as step:
+        network.train_turn(np.arange(example_count))
+    assert step.call_count - 1 == expected  # Reading the weights makes one more call.

@@ -233,9 +233,9 @@ def test_photo_classifier_reads_a_collection_of_100_at_most_twice(preset, is_pre
     assert 100 <= recipe.count_max_steps(100) * recipe.batch_size <= 200
 
 
-def test_export_averages_more_versions_as_the_chain_grows():
-    recipe = RecipeSettings(optimizer="task")
-    assert [recipe.count_export_versions(version) for version in (0, 16, 50_000)] == [4, 12, 32]
+def test_recipe_of_an_earlier_release_decodes_without_its_export_setting():
+    stored = '{"export_version_count":32,"label_counts":[1,2],"optimizer":"task"}'
+    assert decode_recipe(stored) == RecipeSettings(optimizer="task", label_counts=(1, 2))
 
 
 def test_rate_warms_up_in_each_turn_and_stays_useful_in_a_long_chain():

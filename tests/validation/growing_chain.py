@@ -11,7 +11,6 @@ from mirelay.operator.rehearsals.offline_chain import OfflineChain
 from mirelay.simulation.strategies.registry import load_strategy
 from mirelay.simulation.strategies.strategy import LONG_VERSION_COUNT, StrategyContext
 from mirelay.tasks.metric.blob import encode_metric
-from mirelay.weights.model_weights import average_weights
 from tests.ledger.driver import create_genesis
 from tests.validation.offline_chain import (
     STEP_COUNT,
@@ -95,8 +94,7 @@ class GrowingChain(OfflineChain):
         return self.submit_child(child, is_probe)
 
     def compute_export(self):
-        count = self.model.recipe.count_export_versions(self.head_version)
-        return average_weights(self.versions[-count:])
+        return self.export
 
     def compute_export_loss(self):
         return self.runner.compute_mean_loss(self.compute_export(), ClusterDataset(4, 4096))

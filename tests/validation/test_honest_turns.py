@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from mirelay.operator.genesis.handoff_budget import _MIN_CENTIBITS
 from mirelay.validation.public_limits import derive_client_limits
-from mirelay.validation.rate_steering import steer_recipe
 from mirelay.validation.undo import subtract_delta
 from tests.support.known_bugs import expect_failure
 from tests.support.validation.honest_turns import NoisyDataset, count_refusals
@@ -65,29 +64,6 @@ def test_most_turns_of_the_minimum_size_are_paid():
 @expect_failure("F71: a turn on one class hardly lowers the loss of all classes")
 def test_most_collections_of_one_class_are_paid():
     assert all(measure_paid_shares(item)["one-class"] > 0.5 for item in PAY_SEED_OFFSETS)
-
-
-@pytest.mark.slow
-def test_direction_of_steering_does_not_depend_on_the_sample():
-    chain = GrowingChain(24, **PRECONDITIONED_FIELDS | {"learning_rate": 2.0})
-    for _ in range(8):
-        for _ in range(8):
-            chain.run_honest_turn()
-        factors = [
-            steer_recipe(
-                chain.runner,
-                chain.recipe,
-                ClusterDataset(2, 1024),
-                chain.versions,
-                version=chain.head_version,
-                previous_version=chain.head_version,
-                rate_factor=1,
-                has_metric=True,
-                generator=np.random.default_rng(seed),
-            )[0]
-            for seed in range(32)
-        ]
-        assert min(factors) > 0.85 or max(factors) < 1 / 0.85
 
 
 @expect_failure("F1812: a reference turn has one update, whatever the size of a turn")

@@ -14,15 +14,13 @@ from mirelay.tasks.training.recipe import encode_recipe
 from mirelay.tasks.training.recipe_training import train_recipe_turn
 from mirelay.validation import references, steering
 from mirelay.validation.public_limits import decode_limits, encode_limits
-from mirelay.validation.rate_steering import steer_recipe
 from mirelay.validation.turn_settings import load_turn_settings
-from tests.support.validation.rate_steering import Chain
+from tests.support.validation.small_chain import Chain
 
 
 @functools.cache
 def get_chain():
     chain = Chain(0.3)
-    chain.run_interval()
     arguments = chain.runner, chain.recipe, chain.metric, chain.versions[-1], 8, chain.dataset
     chain.limits = references.measure_limits(*arguments, chain.generator, step_count=8)
     return chain
@@ -45,8 +43,12 @@ def measure_record(rate, previous, has_metric=True, **options):
     )
 
 
-def test_periodic_refresh_keeps_the_rate():
-    assert measure_record(0.3, Steering(version=4))[0].rate_factor == 1
+@pytest.mark.parametrize(
+    ("rate", "factor", "expected"), [(0.3, 1, 1), (3, 1, 1), (0.5, 3, 3), (1, 3, 1.5)]
+)
+def test_periodic_refresh_halves_only_a_high_rate_that_retired_rules_raised(rate, factor, expected):
+    previous = Steering(version=4, rate_factor_micros=factor * 1_000_000)
+    assert measure_record(rate, previous)[0].rate_factor == expected
 
 
 @pytest.mark.parametrize(
@@ -55,7 +57,6 @@ def test_periodic_refresh_keeps_the_rate():
         pytest.param(8, 1, 4, 1 / 2, id="diverging"),
         pytest.param(100, 8, 4, 4, id="too high for a reference turn"),
         pytest.param(0.1, 2, 4, 2, id="stable and already used"),
-        pytest.param(0.1, 2, 8, 1, id="raised and never used"),
         pytest.param(0.1, 1, 8, 1, id="failures of cheaters"),
     ],
 )
@@ -72,34 +73,18 @@ def test_step_beyond_float32_gives_non_finite_weights_and_no_error():
 
 
 @pytest.mark.parametrize("value", [math.inf, math.nan])
-def test_non_finite_secret_loss_does_not_move_the_rate_or_prevent_a_metric(monkeypatch, value):
+def test_non_finite_secret_loss_does_not_prevent_a_metric(monkeypatch, value):
     chain = get_chain()
-    task, seed = chain.runner.task, 0
-
-    def steer_chain():
-        return steer_recipe(
-            chain.runner,
-            chain.recipe,
-            chain.dataset,
-            chain.versions,
-            version=8,
-            previous_version=4,
-            rate_factor=1.0,
-            has_metric=False,
-            generator=np.random.default_rng(seed),
-        )
+    compute_losses = chain.runner.task.compute_losses
+    damaged = chain.dataset.load_batch(np.random.default_rng(0).permutation(8000)[:1])
 
     def compute_damaged_losses(model, batch, generator):
         key = next(name for name, item in batch.items() if item.ndim == 2)
         is_damaged = (batch[key] == damaged[key]).all(dim=1)
         return compute_losses(model, batch, generator) * torch.where(is_damaged, value, 1)
 
-    expected_factor, compute_losses = steer_chain()[0], task.compute_losses
-    damaged = chain.dataset.load_batch(np.random.default_rng(seed).permutation(8000)[:1])
-    monkeypatch.setattr(task, "compute_losses", compute_damaged_losses)
-    factor, metric = steer_chain()
-    assert expected_factor > 0.6
-    assert factor == pytest.approx(expected_factor, rel=0.05)
+    monkeypatch.setattr(chain.runner.task, "compute_losses", compute_damaged_losses)
+    _, metric = measure_record(0.3, Steering(version=4), has_metric=False)
     assert math.isfinite(metric.compute_delta_norm(*chain.versions[-2:]))
 
 

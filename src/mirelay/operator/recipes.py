@@ -35,8 +35,7 @@ from mirelay.validation.turn_settings import (
     scale_learning_rate,
 )
 
-# `adapt_limits` follows the first two, and the third does not affect training.
-_ADAPTED_KEYS = ("learning_rate", "decay_version_count", "export_version_count")
+_ADAPTED_KEYS = ("learning_rate", "decay_version_count")  # `adapt_limits` follows them.
 # Harm grows faster than its limit, and float32 rounds tiny steps to zero.
 _MIN_RATE_RATIO, _MAX_RATE_RATIO = 1 / 512, 2
 
@@ -104,7 +103,7 @@ async def _measure_recipe(
 ) -> tuple[RecipeSettings, str, Steering]:
     """Return the completed recipe, its encoded limits and its steering record.
 
-    The steered factor continues, unless `values` has a rate or another optimizer.
+    The validators' rate factor continues, unless `values` has a rate or another optimizer.
     """
     # Imported here, because they load torch.
     from mirelay.operator.genesis.model import InitialModel
@@ -115,7 +114,7 @@ async def _measure_recipe(
     from mirelay.tasks.training.recipe_fitting import fit_recipe
     from mirelay.tasks.training.runner import ModelRunner
     from mirelay.validation.rate_limit import limit_learning_rate
-    from mirelay.validation.rate_steering import find_initial_rate
+    from mirelay.validation.rate_trials import find_learning_rate
     from mirelay.validation.references import measure_limits
 
     status, fields = previous.status, _collect_fixed_settings(previous, values)
@@ -128,8 +127,8 @@ async def _measure_recipe(
             path = await MetricFiles(client, directory / "metrics").fetch_metric(previous.steering)
             blob = path.read_bytes() if path else None
     metric = decode_metric(blob, runner.manifest) if blob else None
-    is_steered = "learning_rate" in fields and "learning_rate" not in values
-    rate_factor = previous.steering.rate_factor if is_steered else 1.0
+    keeps_factor = "learning_rate" in fields and "learning_rate" not in values
+    rate_factor = previous.steering.rate_factor if keeps_factor else 1.0
 
     def measure_recipe() -> tuple[RecipeSettings, str]:
         generator = np.random.default_rng(previous.number)
@@ -142,8 +141,8 @@ async def _measure_recipe(
                 f"optimizer={recipe.optimizer} needs a metric. Validators publish one a few "
                 "versions after an upgrade."
             )
-        if recipe.is_preconditioned and "learning_rate" not in fields:
-            rate = find_initial_rate(runner, recipe, head, metric, dataset, generator)
+        if recipe.is_preconditioned and metric and "learning_rate" not in fields:
+            rate = find_learning_rate(runner, recipe, metric, head, dataset, generator)
             recipe = msgspec.structs.replace(recipe, learning_rate=rate)
         old = decode_current_limits(previous.calibration_json, previous.steering)
         batch_ratio = previous.recipe.batch_size / recipe.batch_size
@@ -157,10 +156,10 @@ async def _measure_recipe(
             step_count=turn_step_count,
             is_specified="learning_rate" in values,
         )
-        steered_recipe = scale_learning_rate(recipe, rate_factor)
+        scaled_recipe = scale_learning_rate(recipe, rate_factor)
         limits = measure_limits(
             runner,
-            steered_recipe,
+            scaled_recipe,
             metric or create_euclidean_metric(runner.manifest),
             head,
             status.version,
@@ -170,9 +169,7 @@ async def _measure_recipe(
             step_count=turn_step_count,
             max_step_count=None if step_count else math.ceil(batch_ratio * old.max_step_count),
         )
-        model = InitialModel(
-            head, steered_recipe, limits, status.secret_data_hash, metric_blob=blob
-        )
+        model = InitialModel(head, scaled_recipe, limits, status.secret_data_hash, metric_blob=blob)
         check_trial_turns(runner, model, status.parameters, dataset, status.version)
         return recipe, encode_limits(limits)
 
@@ -182,7 +179,7 @@ async def _measure_recipe(
             raise ConfigError("The metric changed during the measurement. Repeat the command.")
         if (await client.get_status()).secret_data_hash != status.secret_data_hash:
             raise ConfigError("secret_data_hash changed meanwhile. Repeat the command.")
-    steering = current if is_steered else Steering(metric=current.metric)
+    steering = current if keeps_factor else Steering(metric=current.metric)
     steering = msgspec.structs.replace(steering, version=status.version, limits_json=None)
     return recipe, limits_json, steering
 
@@ -202,7 +199,7 @@ def _resolve_task_rate(revision: _Revision, task: Task) -> _Revision:
 
 def _check_learning_rate(previous: _Revision, recipe: RecipeSettings) -> None:
     measured_rate = decode_limits(previous.calibration_json).learning_rate
-    if recipe.is_preconditioned:  # Validators measure the limits again at each steered rate.
+    if recipe.is_preconditioned:  # Validators measure the limits again at each rate factor.
         limits = decode_current_limits(previous.calibration_json, previous.steering)
         measured_rate = (limits.learning_rate or 0) / previous.steering.rate_factor
     if not (recipe.learning_rate and measured_rate):

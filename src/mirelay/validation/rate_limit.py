@@ -1,4 +1,4 @@
-"""Bounds a fixed learning rate. The gate bounds only single turns, and would refuse most."""
+"""Bounds the rate of an optimizer without a metric. The gate bounds only single turns."""
 
 import math
 
@@ -35,7 +35,7 @@ def limit_learning_rate(
 
     `step_count` is that of a turn.
     """
-    if recipe.is_preconditioned:  # Validators steer it.
+    if recipe.is_preconditioned:  # The client clips its turns, and validators halve the rate.
         return recipe
     generator = np.random.default_rng(version)
     held_out, pool = np.split(generator.permutation(len(secret_data)), [_HELD_OUT_EXAMPLE_COUNT])

@@ -1,4 +1,4 @@
-"""Keeps a steered rate low enough for long turns (journal/bugs/F1761-steered-rate-stops-chain.md).
+"""Tests whether long turns diverge at a rate (journal/bugs/F1761-steered-rate-stops-chain.md).
 
 Accepted deltas are capped, and a reference turn has one update, so neither shows a divergence.
 """
@@ -14,8 +14,7 @@ from mirelay.tasks.training.recipe_training import run_recipe_step, start_recipe
 from mirelay.tasks.training.runner import ModelRunner
 from mirelay.weights.model_weights import Weights
 
-MAX_STABLE_RATE = 1.0  # Polyak steps on a quadratic loss diverge only above 2.
-
+_MAX_STABLE_RATE = 1.0  # Polyak steps on a quadratic loss diverge only above 2.
 _MAX_UPDATE_COUNT = 32
 _EVALUATED_EXAMPLE_COUNT, _HELD_OUT_EXAMPLE_COUNT = 256, 128
 _MAX_HELD_OUT_RATIO = 2.0  # Of the losses after and before a trial of the full length.
@@ -39,7 +38,7 @@ def is_rate_unstable(
     """
     size = min(max_step_count * recipe.batch_size, _MAX_UPDATE_COUNT * recipe.update_example_count)
     order, rate = generator.permutation(len(secret_data)), recipe.learning_rate or 0
-    is_extrapolated = len(order) < size and rate > MAX_STABLE_RATE
+    is_extrapolated = len(order) < size and rate > _MAX_STABLE_RATE
     held_out, indices = np.split(order[:size], [is_extrapolated * _HELD_OUT_EXAMPLE_COUNT])
     with start_recipe_session(
         runner, recipe, head, secret_data, indices, seed=0, metric=metric

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from mirelay.protocol.steering import MAX_METRIC_BYTES, Steering
 from mirelay.tasks.metric.blob import encode_metric
-from mirelay.tasks.metric.measurement import measure_metric
+from mirelay.tasks.metric.measurement import METRIC_EXAMPLE_COUNT, measure_metric
 from mirelay.tasks.metric.metric import Metric
 from mirelay.tasks.task import Dataset, TaskError
 from mirelay.tasks.training.recipe import RecipeSettings
@@ -16,7 +16,7 @@ from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.calibration import CalibrationError
 from mirelay.validation.public_limits import GateLimits, encode_limits
 from mirelay.validation.rate_stability import is_rate_unstable
-from mirelay.validation.rate_steering import METRIC_EXAMPLE_COUNT
+from mirelay.validation.rate_trials import USUAL_RATE
 from mirelay.validation.references import measure_limits
 from mirelay.validation.turn_settings import scale_learning_rate
 from mirelay.weights.model_weights import Weights
@@ -49,13 +49,16 @@ def measure_steering(
     """
     steering, new_metric = replace(previous, version=version), None
     try:
-        if has_failed_turns and recipe.is_preconditioned:
-            trial = scale_learning_rate(recipe, previous.rate_factor)
-            arguments = runner, trial, metric, head, version, secret_data, generator
-            # Cheaters can fail on purpose, so a moderate rate falls only if the trial fails too.
-            is_high = previous.rate_factor > 1 and previous.version == version
-            if is_high or is_rate_unstable(*arguments, limits.max_step_count, on_step):
-                steering = replace(steering, rate_factor_micros=previous.halved_rate_factor_micros)
+        trial = scale_learning_rate(recipe, previous.rate_factor)
+        arguments = runner, trial, metric, head, version, secret_data, generator
+        # Retired rules raised the factor, to rates that are too high for a long chain.
+        is_high = previous.rate_factor > 1 and (trial.learning_rate or 0) > 1.5 * USUAL_RATE
+        # Cheaters can fail on purpose, so any other rate falls only if the trial fails too.
+        needs_trial = has_failed_turns and recipe.is_preconditioned
+        if is_high or (
+            needs_trial and is_rate_unstable(*arguments, limits.max_step_count, on_step)
+        ):
+            steering = replace(steering, rate_factor_micros=previous.halved_rate_factor_micros)
         if not has_metric or any(previous.version < item <= version for item in _METRIC_VERSIONS):
             indices = generator.permutation(len(secret_data))[:METRIC_EXAMPLE_COUNT]
             new_metric = measure_metric(runner, head, secret_data, indices, recipe.metric)

@@ -19,21 +19,21 @@ from mirelay.operator.genesis.training import EVALUATION_EXAMPLE_COUNT, InitialT
 from mirelay.protocol.network import Parameters
 from mirelay.tasks.compute.backend import Backend
 from mirelay.tasks.metric.blob import decode_metric, encode_metric
-from mirelay.tasks.metric.measurement import measure_metric
+from mirelay.tasks.metric.measurement import METRIC_EXAMPLE_COUNT, measure_metric
 from mirelay.tasks.metric.metric import Metric
 from mirelay.tasks.training.bias_refit import find_head
 from mirelay.tasks.training.recipe import RecipeSettings, create_recipe
 from mirelay.tasks.training.recipe_fitting import fit_recipe
 from mirelay.validation.public_limits import GateLimits
 from mirelay.validation.rate_limit import limit_learning_rate
-from mirelay.validation.rate_steering import METRIC_EXAMPLE_COUNT, find_initial_rate
+from mirelay.validation.rate_trials import find_learning_rate
 from mirelay.validation.references import measure_limits
 from mirelay.weights.model_weights import Array, FloatArray, Weights
 
 _MAX_HEAD_EXAMPLE_COUNT = 4096  # With more, version 0 trains the other layers too.
 _SHARED_KEYS = "batch_size", "label_counts", "uses_training_loss", "uses_strong_augmentation"
 # Typical values, for the progress.
-_SEARCH_COST, _RATE_COST, _LIMITS_COST, _TYPICAL_EPOCH_COUNT = 12_000, 1536, 1280, 3
+_SEARCH_COST, _RATE_COST, _LIMITS_COST, _TYPICAL_EPOCH_COUNT = 12_000, 2688, 1280, 3
 
 
 def fit_initial_model(
@@ -157,7 +157,7 @@ class ModelFitter:
         rate = self._run_phase(
             "Finding the learning rate for turns",
             _RATE_COST,
-            lambda: find_initial_rate(runner, recipe, weights, metric, dataset, generator),
+            lambda: find_learning_rate(runner, recipe, metric, weights, dataset, generator),
         )
         return replace(recipe, learning_rate=rate), metric
 

@@ -17,6 +17,8 @@ from mirelay.tasks.training.runner import ModelRunner
 from mirelay.weights.manifest import TensorRole
 from mirelay.weights.model_weights import Weights
 
+METRIC_EXAMPLE_COUNT = 1024
+
 _MAX_BATCH_SIZE = 16
 # One gradient of a wide matrix is many samples of both covariances, and is costly to add.
 _MIN_WIDE_SIZE, _WIDE_GRADIENT_COUNT = 128, 16

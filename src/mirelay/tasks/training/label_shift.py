@@ -15,7 +15,7 @@ from mirelay.tasks.training.runner import ModelRunner
 from mirelay.weights.model_weights import Weights
 
 _PRIOR_EXAMPLE_COUNT = 0.1  # The weight of the network's frequencies in those of a collection.
-_WEAK_PRIOR_CLASS_COUNT = 0.3  # Added to the count of a class of average frequency.
+_WEAK_PRIOR_CLASS_COUNT = 3  # Added to the count of a class of average frequency.
 _FULL_RATE_IMPURITY_SHARE = 0.9
 _MIN_RATE_SHARE = 0.05
 

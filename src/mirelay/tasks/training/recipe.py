@@ -22,7 +22,7 @@ _PRECONDITIONED_OPTIMIZERS = "natural", "whitened-muon"
 _PRECONDITIONED_DEFAULTS = {
     "learning_rate": 1.0,
     "warmup_step_count": 1,
-    "decay_version_count": 1 << 20,  # Validators steer the rate instead.
+    "decay_version_count": 1 << 20,  # The export's average replaces a decay.
     "rebase_alpha": 1.0,
 }
 OPTIMIZER_SPECIFIC_KEYS = (
@@ -40,14 +40,15 @@ class RecipeSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw
     optimizer: Literal["task", "adamw", "muon", "natural", "whitened-muon"]
     """`task` is the optimizer of the task's own `TrainingRecipe`. The last two use the metric.
 
-    `natural` is faster than `whitened-muon` and reveals less, but is no default, because skewed
-    collections cost it 1 to 6 points. It ties with many classes (journal/preconditioned-recipe.md).
+    `whitened-muon` gains about half a point over `natural` on photos. Only speech has it by default,
+    because its updates take longer and reveal more. Select it if contributors are scarcer than
+    time, or each collection has one speaker or few classes (journal/fixed-rate.md).
     """
     learning_rate: Annotated[float, Meta(gt=0, le=100)] | None = None
     """The rate at version 0. None keeps the rates of the task's own optimizer."""
     batch_size: _Count = 32
     update_example_count: _Count = 128
-    """A preconditioned optimizer accumulates batches until it has at most about this many."""
+    """A preconditioned optimizer accumulates batches until it has about this many."""
     metric: MetricSettings = DEFAULT_METRIC_SETTINGS
     epoch_limit: _Count = 1
     full_epoch_example_count: _Count = 256
@@ -57,8 +58,6 @@ class RecipeSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw
     """The rate at version n is `learning_rate / sqrt(1 + n / decay_version_count)`."""
     rebase_alpha: Annotated[float, Meta(ge=0, le=1)] = 0.7
     """The share of a member's unpublished delta that remains at each new version."""
-    export_version_count: Annotated[int, Meta(ge=1, le=256)] = 32
-    """The exported model is the mean of at most this many versions."""
     uses_training_loss: bool = True
     """False ignores the task's `create_training_loss`."""
     uses_strong_augmentation: bool = True
@@ -94,11 +93,6 @@ class RecipeSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw
         epoch_count = max(1, self.epoch_limit * epoch_share)
         step_count = example_count * epoch_count / self.batch_size
         return max(1, math.ceil(step_count) if self.is_preconditioned else int(step_count))
-
-    def count_export_versions(self, head_version: int) -> int:
-        """Return how many of the latest versions the exported model averages."""
-        # Early versions improve so fast that a long mean would lag behind them.
-        return min(self.export_version_count, 4 + head_version // 2)
 
     def compute_rate_factor(self, step_index: int, version: int) -> float:
         """Return the share of `learning_rate` for a session's step, on top of `version`."""
@@ -150,6 +144,8 @@ def encode_recipe(recipe: RecipeSettings) -> str:
 
 def decode_recipe(text: str) -> RecipeSettings:
     try:
-        return msgspec.json.decode(text, type=RecipeSettings)
+        fields = msgspec.json.decode(text, type=dict[str, Any])
+        fields.pop("export_version_count", None)  # Releases up to 0.5.0 stored it.
+        return msgspec.convert(fields, RecipeSettings)
     except msgspec.DecodeError as error:
         raise TaskError(f"invalid recipe: {error}") from error

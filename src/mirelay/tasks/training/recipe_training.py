@@ -88,12 +88,13 @@ def start_recipe_session(
     def create_turn_optimizer(model: nn.Module) -> Optimizer:
         if recipe.is_preconditioned and recipe.learning_rate:
             step_count = math.ceil(len(indices) / recipe.batch_size)
+            update_count = max(round(len(indices) / recipe.update_example_count), 1)
             return PreconditionedOptimizer(
                 model,
                 metric or create_euclidean_metric(parent.manifest),
                 runner.training_backend,
                 rate=recipe.learning_rate,
-                steps_per_update=step_count / math.ceil(len(indices) / recipe.update_example_count),
+                steps_per_update=step_count / update_count,
                 is_orthogonalized=recipe.optimizer == "whitened-muon",
             )
         optimizer = create_optimizer(
