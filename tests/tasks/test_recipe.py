@@ -28,7 +28,7 @@ from tests.tasks.example_tasks import MaskedAutoencoderTask, VectorDataset
 
 @pytest.fixture(scope="module")
 def network():
-    runner = ModelRunner(load_task(f"{__name__}:PlainTask", {}))
+    runner = ModelRunner(load_task("tests.support.tasks.recipe:PlainTask", {}))
     dataset = ClusterDataset(1600)
     recipe = fit_recipe(runner, dataset, {"epoch_limit": 3}, seed=0)
     weights = train_turn(runner, recipe, runner.create_initial_weights(0), dataset, np.arange(800))
@@ -108,7 +108,9 @@ def compute_token_losses(logits, labels, reduction):
     ],
 )
 def test_labels_are_counted_only_for_one_class_per_example(criterion, expected):
-    runner = ModelRunner(load_task(f"{__name__}:PlainTask", {"criterion": criterion}))
+    runner = ModelRunner(
+        load_task("tests.support.tasks.recipe:PlainTask", {"criterion": criterion})
+    )
     weights = runner.create_initial_weights(0)
     assert count_labels(runner, weights, ClusterDataset(256), np.arange(256)) == expected
 
@@ -118,7 +120,9 @@ def test_rate_search_adapts_to_the_scale_of_the_logits(network):
         return functional.cross_entropy(0.02 * logits, labels, reduction=reduction)
 
     _, dataset, recipe, _ = network
-    runner = ModelRunner(load_task(f"{__name__}:PlainTask", {"criterion": compute_scaled_losses}))
+    runner = ModelRunner(
+        load_task("tests.support.tasks.recipe:PlainTask", {"criterion": compute_scaled_losses})
+    )
     assert fit_recipe(runner, dataset, {}, seed=0).learning_rate > 2 * recipe.learning_rate
 
 

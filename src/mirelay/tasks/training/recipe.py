@@ -40,7 +40,7 @@ class RecipeSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw
     optimizer: Literal["task", "adamw", "muon", "natural", "whitened-muon"]
     """`task` is the optimizer of the task's own `TrainingRecipe`. The last two use the metric.
 
-    `whitened-muon` gains about half a point over `natural` on photos. Only speech has it by default,
+    `whitened-muon` gains about half a point over `natural` on photos. Only speech defaults to it,
     because its updates take longer and reveal more. Select it if contributors are scarcer than
     time, or each collection has one speaker or few classes (journal/fixed-rate.md).
     """
