@@ -26,9 +26,9 @@ from mirelay.protocol.tokens import Invite
 from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.simulation.cluster.local import LocalCluster, reserve_replicas
 from mirelay.weights.model_weights import FloatArray, Weights
-from mirelay.weights.segment import SegmentEncoder
 from tests.support.models import create_specification, create_stub_model
 from tests.support.networks import WRITE_COUNTER_FILE, connect_network
+from tests.support.segment_encoder import SegmentEncoder
 
 _SEGMENT_BITS_PER_PARAMETER = (0.56, 0.48, 0.4, 0.32, 0.24, 0.16, 0.08)  # 56 MB at 200M.
 _READER_PROCESS_COUNT = 2

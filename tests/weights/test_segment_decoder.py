@@ -7,7 +7,8 @@ import pytest
 import zstandard
 
 from mirelay.weights.model_weights import Weights
-from mirelay.weights.segment import SegmentEncoder, SegmentError, create_child
+from mirelay.weights.segment import SegmentError, create_child
+from tests.support.segment_encoder import SegmentEncoder
 from tests.weights.models import (
     MANIFEST,
     PARENT_HASH,

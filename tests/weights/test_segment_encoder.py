@@ -6,13 +6,13 @@ from hypothesis.extra.numpy import arrays
 
 from mirelay.weights import chunk_codec, parallel, quantizer
 from mirelay.weights.segment import (
-    SegmentEncoder,
     SegmentError,
     encode_turn,
     get_minimum_segment_size,
     get_turn_byte_budget,
     rescale_segment,
 )
+from tests.support.segment_encoder import SegmentEncoder
 from tests.weights.models import (
     MANIFEST,
     PARENT_HASH,

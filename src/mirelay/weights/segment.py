@@ -58,56 +58,6 @@ class _Header(NamedTuple):
         )
 
 
-class SegmentEncoder:
-    """Encodes the segments of one turn. Each carries what the earlier ones left unsent.
-
-    `parent` is not copied, and must not change before the first segment is encoded.
-    """
-
-    def __init__(self, parent: Weights, parent_hash: str, turn_id: int) -> None:
-        self._header = _Header.create_first(parent.manifest, parent_hash, turn_id)
-        self._chunks = list_chunks(parent.manifest)
-        self._published = parent
-
-    @property
-    def published(self) -> Weights:
-        """The parent plus all segments so far. Later segments update this object in place."""
-        return self._published
-
-    def encode_segment(self, current: Weights, byte_budget: int) -> bytes:
-        """Encode `current - published` in at most `byte_budget` bytes.
-
-        `current` must not change during the call. The encoder is unchanged after a SegmentError.
-        """
-        manifest = self._published.manifest
-        if current.manifest != manifest:
-            raise SegmentError("current has a different manifest than the parent")
-        minimum_size = get_minimum_segment_size(manifest)
-        if byte_budget < minimum_size:
-            raise SegmentError(
-                f"byte_budget {byte_budget} is below the minimum of {minimum_size} bytes "
-                "for this manifest"
-            )
-        buffers = _encode_buffers(current)
-        try:
-            payloads = quantize_chunks(
-                self._chunks,
-                current.parameters,
-                self._published.parameters,
-                byte_budget - minimum_size,
-            )
-        except NonFiniteResidualError as error:
-            raise SegmentError(str(error)) from error
-        segment = b"".join([_HEADER.pack(*self._header), buffers, *payloads])
-        # Running the decoder makes `published` equal to every receiver's result by construction.
-        source = self._published
-        target = source if self._header.segment_index else source.allocate_child()
-        _apply_segments(source, target, self._chunks, [segment], self._header)
-        self._published = target
-        self._header = self._header.create_next(segment)
-        return segment
-
-
 def get_minimum_segment_size(manifest: Manifest) -> int:
     """Return the bytes that every segment spends on headers, buffers and dense chunks."""
     return (
@@ -130,9 +80,31 @@ def encode_turn(
 ) -> tuple[list[bytes], Weights]:
     """Encode a finished turn. Return its segments and the weights that they decode to."""
     # One segment has a lower error than any split of the same bytes (journal/segment-codec.md).
-    encoder = SegmentEncoder(parent, parent_hash, turn_id)
     byte_budget = get_turn_byte_budget(parent.manifest, bits_per_parameter)
-    return [encoder.encode_segment(trained, byte_budget)], encoder.published
+    segments = [encode_segment(parent, parent_hash, turn_id, trained, byte_budget)]
+    # Running the decoder makes the child equal to every receiver's by construction.
+    return segments, create_child(parent, segments, parent_hash=parent_hash, turn_id=turn_id)
+
+
+def encode_segment(
+    parent: Weights, parent_hash: str, turn_id: int, trained: Weights, byte_budget: int
+) -> bytes:
+    """Encode `trained - parent` as a turn's first segment, in at most `byte_budget` bytes."""
+    header = _Header.create_first(manifest := parent.manifest, parent_hash, turn_id)
+    if trained.manifest != manifest:
+        raise SegmentError("trained has a different manifest than parent")
+    if byte_budget < (minimum_size := get_minimum_segment_size(manifest)):
+        raise SegmentError(
+            f"byte_budget {byte_budget} is below the manifest's minimum of {minimum_size} bytes"
+        )
+    buffers = _encode_buffers(trained)
+    try:
+        payloads = quantize_chunks(
+            list_chunks(manifest), trained.parameters, parent.parameters, byte_budget - minimum_size
+        )
+    except NonFiniteResidualError as error:
+        raise SegmentError(str(error)) from error
+    return b"".join([_HEADER.pack(*header), buffers, *payloads])
 
 
 def rescale_segment(segment: bytes, factor: float, child: Weights) -> bytes:
