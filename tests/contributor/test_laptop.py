@@ -210,7 +210,7 @@ async def test_step_time_of_a_busy_machine_is_measured_again_at_the_next_call(ne
     class BusyContributor(ScriptedContributor):
         async def run(self, *arguments):
             await self.load_trainer()
-            self.practice_budget = dataclasses.replace(self.practice_budget, step_ms=1e9)
+            self.benchmark_budget = dataclasses.replace(self.benchmark_budget, step_ms=1e9)
             await super().run(*arguments)
 
     state = await network.create_account()

@@ -52,7 +52,7 @@ async def test_contributor_is_measured_before_its_turn(network, options):
 
     class RecordingContributor(Contributor):
         async def start_session(self, turn):
-            budgets.append(self.practice_budget)
+            budgets.append(self.benchmark_budget)
             return await super().start_session(turn)
 
     (turn,) = await network.contribute(

@@ -9,8 +9,8 @@ from tests.contributor.network import run_network
 
 
 class SlowContributor(PooledContributor):
-    async def measure_practice_budget(self):
-        self.practice_budget = TurnBudget(startup_ms=10**7)
+    async def measure_benchmark_budget(self):
+        self.benchmark_budget = TurnBudget(startup_ms=10**7)
 
 
 async def test_device_below_the_minimum_speed_releases_its_process(tmp_path):

@@ -123,7 +123,7 @@ async def test_photos_recorded_by_thumbnail_hash_stay_used(tmp_path, monkeypatch
         "trainer.ModelRunner": lambda task: SimpleNamespace(task=task),
         "work.MIN_EXAMPLE_COUNT": 1,
         "worker.fetch_task": AsyncMock(),
-        "worker.Worker.measure_practice_budget": AsyncMock(),
+        "worker.Worker.measure_benchmark_budget": AsyncMock(),
         "worker.find_trusted_task_file": lambda *_: None,
     }.items():
         monkeypatch.setattr(f"mirelay.contributor.{name}", replacement)

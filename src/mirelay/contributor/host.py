@@ -273,7 +273,7 @@ class Contributor(Worker):
             effects.PrepareTraining: self._prepare_training,
             effects.ObtainVersion: lambda: self._replace_head(effect.version),
             effects.FillCache: lambda: self.cache_next_batch(
-                self.head_tracker.head.weights, self.practice_budget.max_step_count
+                self.head_tracker.head.weights, self.benchmark_budget.max_step_count
             ),
             effects.ReportVerdict: lambda: self._report_verdict(effect.turn_id),
             effects.ReportSettlement: lambda: self._report_settlement(effect.turn_id),
@@ -375,13 +375,13 @@ class Contributor(Worker):
         await self.load_trainer()
         if self.core.has_frozen_layers:
             await self._cache_required_examples()
-        terms, budget = await self.fetch_terms(), self.practice_budget
+        terms, budget = await self.fetch_terms(), self.benchmark_budget
         # The machine may have been busy during the measurement.
         is_slow = budget.step_ms + budget.encode_ms > terms.parameters.slot_ms
-        if self.core.turn is None and (is_slow or terms != self.practice_terms):
-            await self.measure_practice_budget()
+        if self.core.turn is None and (is_slow or terms != self.benchmark_terms):
+            await self.measure_benchmark_budget()
         if self.core.turn is None or not self.client.link.uplink.is_measured:
-            byte_count = self.practice_budget.byte_count // 2
+            byte_count = self.benchmark_budget.byte_count // 2
             await measure_uplink(self.client, self.client.leader_id or 0, byte_count)
         await self._wait_until_turn_fits()
 
@@ -389,7 +389,7 @@ class Contributor(Worker):
         """A repeated practice reads cached examples, so the steps that it predicts must too."""
         version = (await self.client.get_head()).version
         weights = await self.head_tracker.synchronizer.get_weights(version)
-        step_count = self.practice_budget.required_step_count
+        step_count = self.benchmark_budget.required_step_count
         while self.core.turn is None and await self.cache_next_batch(weights, step_count):
             pass
 
@@ -398,7 +398,7 @@ class Contributor(Worker):
         for attempt_index in itertools.count():
             parameters = await self.client.get_parameters()
             self._max_hold_s = compute_late_reply_ms(parameters) / 1000
-            budget = self.practice_budget
+            budget = self.benchmark_budget
             if self.core.turn is not None or budget.startup_ms <= parameters.turn_timeout_ms:
                 self.is_too_slow = False
                 return
@@ -416,14 +416,14 @@ class Contributor(Worker):
             if attempt_index:
                 self.is_too_slow = True
                 await asyncio.sleep(parameters.turn_duration_ms / 1000)
-            await self.measure_practice_budget()
+            await self.measure_benchmark_budget()
 
     def _add_measurements(self, budget: TurnBudget) -> TurnBudget:
         link = self.client.link
         return dataclasses.replace(
             budget,
-            step_ms=self.practice_budget.step_ms,
-            encode_ms=self.practice_budget.encode_ms,
+            step_ms=self.benchmark_budget.step_ms,
+            encode_ms=self.benchmark_budget.encode_ms,
             uplink_bytes_per_s=link.uplink.bytes_per_s,
         )
 

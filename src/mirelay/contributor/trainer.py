@@ -133,7 +133,7 @@ class Trainer:
         self._random_generator = np.random.default_rng(int(dataset.compute_fingerprint(), 16))
         self._order = ExampleOrder(list_example_ids(dataset), self._random_generator)
 
-    def absorb_lock_files(self) -> None:
+    def ignore_lock_files(self) -> None:
         """Keep the traces of a custom loader's own lock files from causing a load in each turn.
 
         A file that existed only during the load leaves the same traces, so this compares the

@@ -69,8 +69,8 @@ class Worker:
         )
         self._metric_files = MetricFiles(client, device.directory.path / "metrics")
         self.has_trainer = False
-        self.practice_budget = TurnBudget()  # Timed by `load_trainer`.
-        self.practice_terms: TurnTerms | None = None  # Under which `practice_budget` was timed.
+        self.benchmark_budget = TurnBudget()  # Timed by `load_trainer`.
+        self.benchmark_terms: TurnTerms | None = None  # Under which `benchmark_budget` was timed.
         # One thread, so that a cancelled computation ends before the next one starts.
         self._executor = ThreadPoolExecutor(1, "trainer")
         self._selected_revision = 0  # Of `used_examples`, at the trainer's last selection.
@@ -111,10 +111,10 @@ class Worker:
                 await self._select_examples()
             else:
                 await retry_data_load(load_first_dataset, read_stamps, timeout_s)
-                await self.measure_practice_budget()
+                await self.measure_benchmark_budget()
                 self.has_trainer = True
             with contextlib.suppress(TaskError, OSError):  # The turn then loads it again.
-                await self.run_computation(self.trainer.absorb_lock_files)
+                await self.run_computation(self.trainer.ignore_lock_files)
 
     async def refresh_dataset(self, *, ignores_new_files: bool = False) -> None:
         """Load the dataset again if its files have changed. No session may be running."""
@@ -234,9 +234,9 @@ class Worker:
     async def fetch_terms(self, turn: Turn | None = None) -> TurnTerms:
         return await fetch_terms(self.client, turn, self._metric_files)
 
-    async def measure_practice_budget(self) -> None:
+    async def measure_benchmark_budget(self) -> None:
         terms = await self.fetch_terms()
-        self.practice_budget, self.practice_terms = await self._run_practice(terms), terms
+        self.benchmark_budget, self.benchmark_terms = await self._run_practice(terms), terms
 
     async def _run_practice(self, terms: TurnTerms) -> TurnBudget:
         if not (self._has_placeholder_weights or (await self.client.get_genesis()).frozen_blobs):

@@ -34,8 +34,8 @@ class PracticeTurn(Worker):
         """Raise `InsufficientDataError` before the download, if the data is too small."""
         await self.used_examples.update_from_lineage(self.client)
         await self.load_trainer()
-        if self.practice_budget.startup_ms > (await self.client.get_parameters()).interval_ms:
-            await self.measure_practice_budget()  # The first measurement includes imports.
+        if self.benchmark_budget.startup_ms > (await self.client.get_parameters()).interval_ms:
+            await self.measure_benchmark_budget()  # The first measurement includes imports.
         await self.head_tracker.obtain_version((await self.client.get_head()).version)
         trainer, head, terms = self.trainer, self.head_tracker.head, await self.fetch_terms()
         budget = await self.run_computation(lambda: trainer.start_session(head, terms))
@@ -67,7 +67,7 @@ class PracticeTurn(Worker):
             training_s=training_s,
             checking_s=time.monotonic() - start_time - training_s,
             backend=str(trainer.runner.training_backend),
-            shortest_turn_s=self.practice_budget.startup_ms / 1000,
+            shortest_turn_s=self.benchmark_budget.startup_ms / 1000,
         )
 
     def _check_result(self) -> None:

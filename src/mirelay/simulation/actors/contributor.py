@@ -33,9 +33,9 @@ class ActorContributor(Contributor):
         if self.has_trainer and (await self.client.get_genesis()).frozen_blobs:
             version = (await self.client.get_head()).version
             weights = await self.head_tracker.synchronizer.get_weights(version)
-            while await self.cache_next_batch(weights, self.practice_budget.max_step_count):
+            while await self.cache_next_batch(weights, self.benchmark_budget.max_step_count):
                 pass
-            self.practice_terms = None  # The call repeats the practice, now with cached examples.
+            self.benchmark_terms = None  # The call repeats the practice, now with cached examples.
 
     async def send_poll(self) -> PresenceReply:
         reply = await super().send_poll()
@@ -74,7 +74,7 @@ class UntrainedContributor(ActorContributor):
     async def _require_current_record(self) -> None:
         """It uses no examples, and its turns repeat a `weights_hash`."""
 
-    async def measure_practice_budget(self) -> None:
+    async def measure_benchmark_budget(self) -> None:
         pass
 
     async def cache_next_batch(self, *arguments: object, **options: object) -> bool:

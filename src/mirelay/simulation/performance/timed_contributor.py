@@ -67,10 +67,10 @@ class TimedContributor(ActorContributor):
         speed = self._cpu_speed if self.has_trainer else 1.0
         return await super().run_computation(lambda: run_throttled(run_measured, speed))
 
-    async def measure_practice_budget(self) -> None:
-        await super().measure_practice_budget()
-        budget, speed = self.practice_budget, self._cpu_speed
-        self.practice_budget = dataclasses.replace(
+    async def measure_benchmark_budget(self) -> None:
+        await super().measure_benchmark_budget()
+        budget, speed = self.benchmark_budget, self._cpu_speed
+        self.benchmark_budget = dataclasses.replace(
             budget,
             startup_ms=budget.startup_ms / speed,
             step_ms=budget.step_ms / speed,
