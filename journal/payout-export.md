@@ -103,6 +103,29 @@ same payments, 31 were refused with their cause, and one had no rows. Exponents 
 unpaid, so the operator bears it, and the command reports the amount. The same holds for a challenger's share of a deposit that came from a voucher that was
 redeemed again. An omitted row cannot be told from an unpaid one, so only its unchanged `payment_id` protects it.
 
+## Totals from the payment system
+
+A review proposed to delete the paid files, and to pay each account its cumulative withdrawals minus one total that the payment system reports. Commit aaef76b4 has three variants in
+`tests/operator/payout_designs.py`. Each ran on the real ledger, in histories of 80 actions by three accounts: turns, vouchers, withdrawals to two references, batches that are paid in part or
+not at all, and restores of any earlier backup, also of an abandoned history. At the end all vouchers are redeemed and all credits withdrawn, and each account takes one more turn. An account may keep a lost reward that
+it had withdrawn. Anything above that is a double payment, and anything missing, also of that last turn, is withheld.
+
+| Histories of 100 (seeds 100 to 199) with a double / a withheld payment | Rewards | Own vouchers, rewards | Shared vouchers | Shared vouchers, rewards |
+|---|---|---|---|---|
+| The paid files of 0.5.0 | 0 / 28 | 0 / 16 | 0 / 0 | 0 / 13 |
+| One total for each account | 0 / 30 | 0 / 14 | 34 / 34 | 0 / 19 |
+| The same, and a restore writes off what exceeds the backup's debt to the account | 0 / 0 | 38 / 0 | 67 / 0 | 25 / 0 |
+| One total for each voucher, and for an account's rewards between two restores | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
+
+With shared vouchers the bound is on the sum of all accounts, so lost rewards can hide a double payment. That explains the 0 in the second row's last column.
+
+**No rule on totals by account can pass.** A was paid 100, a restore lost the credits' origin, and B now redeems a voucher of 100 and withdraws it. If A's credits were that voucher, B is due nothing. If they were a
+reward, B is due 100. The ledger and the totals are the same in both cases. Voiding all vouchers at a restore would separate them, and withholds the honest ones.
+
+So the export must know each payment's source, and the last variant shows that this suffices. As a product it needs one bank transfer for each source, and it would keep both the flows of vouchers and the reader of paid files, which
+earlier releases' payments need. It would delete almost nothing. A row already carries several sources in one transfer, so rows now name their rewards too ([F2233](bugs/F2233-lost-rewards-are-withheld.md)).
+They name turns instead of periods, which also covers a rollback that the ledger does not notice. That costs about 130 lines.
+
 ## Spreadsheets
 
 Prefixing an apostrophe only before `=`, `+`, `-` and `@` leaves `007` to become 7, and cannot be

@@ -8,8 +8,10 @@ from msgspec.structs import replace
 
 from mirelay.protocol import commands, events
 from tests.ledger.driver import CONTRIBUTORS, DEPOSIT, MAX_REWARD, OPERATOR, WINDOW_MS, get_events
+from tests.support.findings import FULL_SCORE
 from tests.support.known_bugs import expect_failure
-from tests.support.operator.payouts import PayoutDriver
+from tests.support.operator.payouts import FIRST
+from tests.support.operator.payouts import driver as driver
 from tests.support.payouts import sum_by_account
 
 # The weights of redeeming a voucher and of taking a turn, and whether any account may redeem one.
@@ -34,10 +36,10 @@ class History:
             driver.redeem_voucher(key, 100 * DEPOSIT, is_sponsored=True)
         self.backups, self.abandoned_ledgers = [list(driver.entries)], []
 
-    def run_actions(self, count):
+    def run_actions(self, count, restore_weight=1):
         driver, generator = self.driver, self.generator
         actions = ["redeem", "turn", "settle", "withdraw", "pay", "back up", "restore"]
-        weights = [self.voucher_weight, self.turn_weight, 3, 6, 4, 2, 1]
+        weights = [self.voucher_weight, self.turn_weight, 3, 6, 4, 2, restore_weight]
         for action in generator.choices(actions, weights, k=count):
             key = generator.choice(CONTRIBUTORS)
             if action == "redeem":
@@ -70,19 +72,19 @@ class History:
     def get_free_amount(self, key):
         return self.driver.state.balances.get_amount(key.public_key)
 
-    def pay_all_credits(self, reference):
+    def withdraw_all_credits(self, reference):
         self.driver.advance_time(WINDOW_MS)
         for key in CONTRIBUTORS:
             if amount := self.get_free_amount(key):
                 self.driver.withdraw_credits(key, amount, reference)
-        self.driver.pay_due_rows()
 
     def measure_errors(self):
         """Return the credits that were paid twice, and those that are withheld."""
         driver = self.driver
         for index in range(len(self.tokens)):
             self.redeem_voucher(index)
-        self.pay_all_credits("a")
+        self.withdraw_all_credits("a")
+        driver.pay_due_rows()
         paid, withdrawn = driver.paid_totals, sum_by_account(driver.state.withdrawals)
         # Beyond its withdrawals, an account may keep only lost rewards that it had withdrawn.
         allowance = self.sum_lost_amounts(list_rewards) & self.sum_lost_amounts(list_withdrawals)
@@ -93,7 +95,8 @@ class History:
         # Nothing is left from before, so one more turn of each account is due in full.
         for key in CONTRIBUTORS:
             driver.report_audit(driver.complete_turn(key))
-        self.pay_all_credits("new")
+        self.withdraw_all_credits("new")
+        driver.pay_due_rows()
         earned = sum_by_account(driver.state.withdrawals) - withdrawn
         assert len(earned) == len(CONTRIBUTORS)
         added = driver.paid_totals - paid
@@ -127,23 +130,98 @@ def list_withdrawals(entries):
     }
 
 
-def measure_history(driver, seed, workload):
+@pytest.mark.parametrize("workload", WORKLOADS)
+@pytest.mark.parametrize("seed", range(10))
+def test_nothing_is_paid_twice_or_withheld(driver, seed, workload):
     history = History(driver, seed, workload)
-    history.run_actions(80)
-    return history.measure_errors()
+    history.run_actions(120)
+    assert history.measure_errors() == (0, 0)
 
 
 @pytest.mark.parametrize("workload", WORKLOADS)
 @pytest.mark.parametrize("seed", range(5))
-def test_nothing_is_paid_twice(tmp_path, seed, workload):
-    assert measure_history(PayoutDriver(tmp_path), seed, workload)[0] == 0
+def test_each_reference_gets_its_withdrawals_without_a_restore(driver, seed, workload):
+    history = History(driver, seed, workload)
+    history.run_actions(120, restore_weight=0)
+    driver.pay_due_rows()
+    paid = sum_by_reference(driver.payment_system.payments.values())
+    assert paid == sum_by_reference(driver.state.withdrawals)
 
 
-@pytest.mark.parametrize(
-    "workload",
-    ["shared vouchers", pytest.param("rewards", marks=expect_failure("F2233: lost rewards"))],
-)
-def test_nothing_is_withheld(tmp_path, workload):
-    for seed in range(10):
-        (directory := tmp_path / str(seed)).mkdir()
-        assert measure_history(PayoutDriver(directory), seed, workload)[1] == 0
+@pytest.mark.parametrize("workload", ["rewards", "own vouchers and rewards"])
+@pytest.mark.parametrize("seed", range(10))
+def test_lost_rewards_redirect_no_payment(driver, seed, workload):
+    """The backup has no balance, so no paid credit returns to one, and may go elsewhere."""
+    history = History(driver, seed, workload)
+    history.run_actions(40, restore_weight=0)
+    history.withdraw_all_credits("b")
+    backup, history.voucher_weight = list(driver.entries), 0
+    for _ in range(2):
+        history.run_actions(40, restore_weight=0)
+        driver.restore_backup(backup)
+    driver.pay_due_rows()
+    for reference in "abab":
+        earn_reward(driver, reference)
+        rows = driver.export_batch().payments
+        assert sum_by_reference(rows) == sum_by_reference([driver.state.withdrawals[-1]])
+        driver.pay_due_rows()
+
+
+def sum_by_reference(items):
+    amounts = (Counter({(i.account_id, i.payout_reference): i.amount}) for i in items)
+    return sum(amounts, Counter())
+
+
+def earn_reward(driver, reference="a"):
+    driver.report_audit(driver.complete_turn(FIRST))
+    driver.advance_time(WINDOW_MS)
+    amount = driver.state.balances.get_amount(FIRST.public_key)
+    driver.withdraw_credits(FIRST, amount, reference)
+    return amount
+
+
+def test_reward_that_was_paid_twice_by_mistake_is_deducted(driver):
+    History(driver, 0, "rewards")
+    amount = earn_reward(driver)
+    (row,) = driver.export_batch().payments
+    driver.payment_system.pay_rows([row, replace(row, payment_id="pay-00")])
+    driver.restore_backup(list(driver.entries))  # A cold start that loses nothing.
+    export = driver.export_batch()
+    assert (export.overpaid_amounts, export.lost_reward_amount) == ({FIRST.public_key: amount}, 0)
+
+
+@pytest.mark.parametrize("score_micros", [0, FULL_SCORE])
+def test_turn_that_is_settled_again_is_paid_once(driver, score_micros):
+    History(driver, 0, "rewards")
+    turn_id, backup = driver.complete_turn(FIRST), list(driver.entries)
+    driver.report_audit(turn_id)
+    driver.advance_time(WINDOW_MS)
+    driver.withdraw_credits(FIRST, paid_amount := driver.state.turns[turn_id].settlement.reward)
+    driver.pay_due_rows()
+    driver.restore_backup(backup)
+    assert driver.export_batch().lost_reward_amount == 0  # The turn is open.
+    driver.report_audit(turn_id, score_micros)
+    amount = earn_reward(driver)
+    export = driver.export_batch()
+    assert export.lost_reward_amount == (0 if score_micros else paid_amount)
+    assert sum(row.amount for row in export.payments) == amount - paid_amount * bool(score_micros)
+
+
+def test_rewards_of_an_earlier_release_do_not_displace_a_voucher(driver):
+    History(driver, 0, "rewards")
+    earn_reward(driver)
+    driver.pay_due_rows(lambda rows: [replace(row, rewards={}) for row in rows])
+    driver.redeem_voucher(FIRST, 30)
+    driver.withdraw_credits(FIRST, 30, "a")
+    (row,) = driver.export_batch().payments
+    assert (list(row.vouchers.values()), row.rewards) == ([30], {})
+
+
+@expect_failure("F2233: a row of 0.5.0 or earlier names no reward")
+def test_lost_reward_of_an_earlier_release_is_not_deducted(driver):
+    history = History(driver, 0, "rewards")
+    earn_reward(driver)
+    driver.pay_due_rows(lambda rows: [replace(row, rewards={}) for row in rows])
+    driver.restore_backup(history.backups[0])
+    amount = earn_reward(driver)
+    assert sum(row.amount for row in driver.export_batch().payments) == amount

@@ -280,7 +280,6 @@ def test_pool_is_not_paid_out_twice(driver):
     assert driver.payment_system.paid_totals.total() <= MAX_REWARD
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F2233: no row names its turns")
 def test_new_turn_is_paid_after_a_restore_has_lost_a_paid_one(driver):
     driver.send(OPERATOR, commands.FundPool(2 * MAX_REWARD))
     for _ in range(2):

@@ -52,8 +52,8 @@ def export_entries(
 def accept_restored_ledger(directory: StateDirectory, as_json: bool) -> None:
     """Continue on a ledger that has lost entries which this directory saw."""
     advice = (
-        "`mirelay status` shows the balance and the turns that remain. What you were paid for lost "
-        "entries is deducted from your next withdrawals."
+        "`mirelay status` shows the balance and the turns that remain. A lost withdrawal has "
+        "returned to the balance, but if it was paid, those credits are not paid again."
     )
     print_restore(run_command(accept_restore(directory)), as_json, advice)
 

@@ -135,6 +135,8 @@ async def write_payouts(
         f"{account_id}. They are never due again: if they are unpaid, pay their original rows."
         for account_id, amount in export.unlisted_amounts.items()
     ]
+    if amount := export.lost_reward_amount:
+        lines.append(f"You paid {amount:,} credits for lost turns. They are deducted from nobody.")
     return export, lines
 
 

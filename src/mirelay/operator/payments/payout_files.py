@@ -14,6 +14,7 @@ import msgspec
 from blake3 import blake3
 
 FORMAT_VERSION = 3
+REWARD_SEPARATOR = "/"  # The column `vouchers` also names rewards. No serial has this character.
 _COLUMNS = ("format_version", "batch", "payment_id", "account_id", "amount", "payout_reference")
 _LATER_COLUMNS = ("vouchers", "row", "checksum")  # Format 2 lacks `row`, and format 1 all three.
 # Spreadsheets detect UTF-8 only by its byte order mark.
@@ -38,6 +39,7 @@ class Payment(msgspec.Struct, frozen=True):
     payout_reference: str
     vouchers: dict[str, int]  # By serial: the part of `amount` that the voucher funded.
     format_version: int = FORMAT_VERSION
+    rewards: dict[str, int] = {}  # By the name that `RewardFlows` gives: the part that it funded.
 
 
 class _Row(NamedTuple):
@@ -66,7 +68,8 @@ def encode_payments(network_id: str, payments: Sequence[Payment]) -> bytes:
     writer.writerow(_COLUMNS + _LATER_COLUMNS)
     for number, payment in enumerate(payments, 1):
         identity = (payment.batch, payment.payment_id, payment.account_id)
-        vouchers = " ".join(f"{serial}:{amount}" for serial, amount in payment.vouchers.items())
+        sources = payment.vouchers | payment.rewards
+        vouchers = " ".join(f"{name}:{amount}" for name, amount in sources.items())
         texts = map(_escape_text, (payment.payout_reference, vouchers))
         checksum = _compute_checksum(network_id, *identity, vouchers, number, len(payments))
         row = f"{number} of {len(payments)}"
@@ -220,7 +223,8 @@ def _parse_row(network_id: str, cells: dict[str, str]) -> _Row:
     # Not stripped: whitespace can be part of a `payout_reference`.
     reference = unquote(cells["payout_reference"].removeprefix("'"))
     funding = dict(take_credits(vouchers, amount))  # `amount` is lower after a partial payment.
-    payment = Payment(batch, payment_id, account_id, amount, reference, funding, version)
+    rewards = {name: funding.pop(name) for name in list(funding) if REWARD_SEPARATOR in name}
+    payment = Payment(batch, payment_id, account_id, amount, reference, funding, version, rewards)
     return _Row(batch, position, payment_id, payment)
 
 

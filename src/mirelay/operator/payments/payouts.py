@@ -1,9 +1,9 @@
 """What the operator owes: each account's withdrawals, minus the payments that are charged to it.
 
-A payment names the vouchers that funded it. That part is charged to the accounts that hold
-the voucher's credits in the current ledger, and the rest to the payee. Nothing is stored in the
-ledger or in the operator directory, because a restore can roll back both
-(journal/payout-export.md).
+A payment names the vouchers and the rewards that funded it. A voucher's part is charged to the
+accounts that hold its credits in the current ledger, a reward that the ledger has lost to nobody,
+and the rest to the payee. Nothing is stored in the ledger or in the operator directory, because a
+restore can roll back both (journal/payout-export.md).
 """
 
 import itertools
@@ -13,9 +13,11 @@ from pathlib import Path
 
 import msgspec
 from blake3 import blake3
+from msgspec.structs import replace
 
 from mirelay.operator.administration import Operator
 from mirelay.operator.payments.payout_files import Payment, PayoutError, load_payments, take_credits
+from mirelay.operator.payments.reward_flows import RewardFlows
 from mirelay.operator.payments.voucher_flows import VoucherFlows
 from mirelay.protocol import events
 from mirelay.protocol.entries import GENESIS_INDEX, LedgerEntry
@@ -29,6 +31,7 @@ class PayoutExport(msgspec.Struct, frozen=True):
     overpaid_amounts: dict[str, int]  # By account: its charges in excess of its withdrawals.
     # By account: credits of recorded batches that count as paid, but are in no paid file.
     unlisted_amounts: dict[str, int] = {}
+    lost_reward_amount: int = 0  # Paid for turns that a restore has lost. The operator bears it.
 
 
 class WithdrawalTotals:
@@ -37,7 +40,7 @@ class WithdrawalTotals:
     def __init__(self, operator_key: SigningKey) -> None:
         self._reader = ReferenceReader(operator_key)
         self.by_reference: dict[str, Counter[str]] = defaultdict(Counter)  # By account id first.
-        self.vouchers = VoucherFlows()
+        self.vouchers, self.rewards = VoucherFlows(), RewardFlows()
         # Releases up to 0.3.0 recorded their batches in the ledger.
         self.recorded_batch_count = 0
         self.recorded_withdrawal_count = 0
@@ -46,10 +49,13 @@ class WithdrawalTotals:
     def add_entry(self, entry: LedgerEntry) -> None:
         for event, next_event in itertools.zip_longest(entry.events, entry.events[1:]):
             self.vouchers.add_event(event, next_event)
+            self.rewards.add_event(event, entry.hash)
             match event:
                 case events.CreditsWithdrawn(account_id, amount, text):
                     reference = self._reader.open_reference(account_id, text)
                     self.withdrawals.append((account_id, reference, amount))
+                    voucher_amount = self.vouchers.add_withdrawal(account_id, amount)
+                    self.rewards.add_withdrawal(account_id, reference, amount - voucher_amount)
                     references = self.by_reference[account_id]
                     references[reference] = references.pop(reference, 0) + amount
                 case events.PayoutsRecorded(batch):
@@ -85,11 +91,18 @@ def compute_batch(
     network_id: str, number: int, totals: WithdrawalTotals, paid_payments: Sequence[Payment]
 ) -> PayoutExport:
     _require_next_number(number, totals, paid_payments)
+    paid_total = sum(payment.amount for payment in paid_payments)
+    paid_payments = _restore_references(network_id, totals, paid_payments)
+    paid_payments = totals.rewards.remove_lost_rewards(paid_payments)
+    lost_reward_amount = paid_total - sum(payment.amount for payment in paid_payments)
+    payments_by_account = defaultdict[str, list[Payment]](list)
+    for payment in paid_payments:
+        payments_by_account[payment.account_id].append(payment)
     unlisted_amounts = _compute_unlisted_amounts(totals, paid_payments)
     voucher_charges = totals.vouchers.compute_charges(paid_payments)
     charges = _sum_charges(voucher_charges, paid_payments) + unlisted_amounts
     paid_ids = {payment.payment_id for payment in paid_payments}
-    paid_by_reference = _sum_by_reference(network_id, totals, paid_payments)
+    paid_by_reference = _sum_by_reference(totals, paid_payments)
     withdrawn = Counter({key: amounts.total() for key, amounts in totals.by_reference.items()})
     payments = []
     for account_id, due_amount in sorted((withdrawn - charges).items()):
@@ -100,12 +113,23 @@ def compute_batch(
         shares = take_credits(_subtract_paid(references, paid_by_reference[account_id]), due_amount)
         # More is due if a payment to one of the references is now charged to another account.
         shares += take_credits(_subtract_paid(references, shares), due_amount - shares.total())
+        # The rows leave room for all vouchers, whose names prevent a second payment.
+        rewards = totals.rewards.select_rewards(
+            account_id,
+            shares,
+            max(due_amount - vouchers.total(), 0),
+            payments_by_account[account_id],
+        )
         for reference, amount in shares.items():
             payment_ids = _iterate_payment_ids(network_id, account_id, reference)
             payment_id = next(item for item in payment_ids if item not in paid_ids)
-            funding = dict(take_credits(vouchers, amount))
-            payments.append(Payment(number, payment_id, account_id, amount, reference, funding))
-    return PayoutExport(number, payments, dict(charges - withdrawn), dict(unlisted_amounts))
+            funding = dict(take_credits(vouchers, amount - sum(rewards[reference].values())))
+            row = Payment(number, payment_id, account_id, amount, reference, funding)
+            payments.append(replace(row, rewards=rewards[reference]))
+    overpaid_amounts = dict(charges - withdrawn)
+    return PayoutExport(
+        number, payments, overpaid_amounts, dict(unlisted_amounts), lost_reward_amount
+    )
 
 
 def _require_next_number(
@@ -155,22 +179,29 @@ def _compute_unlisted_amounts(
     return +amounts
 
 
-def _sum_by_reference(
+def _restore_references(
     network_id: str, totals: WithdrawalTotals, paid_payments: Sequence[Payment]
-) -> dict[str, Counter[str]]:
-    """Return each account's paid amounts. `payment_id` identifies a reference that was edited."""
+) -> list[Payment]:
+    """`payment_id` identifies a reference that was edited."""
     references = {payment.payment_id: payment.payout_reference for payment in paid_payments}
     for account_id, withdrawn in totals.by_reference.items():
         for reference in withdrawn:
             payment_ids = _iterate_payment_ids(network_id, account_id, reference)
             for payment_id in itertools.takewhile(references.__contains__, payment_ids):
                 references[payment_id] = reference
+    return [replace(item, payout_reference=references[item.payment_id]) for item in paid_payments]
+
+
+def _sum_by_reference(
+    totals: WithdrawalTotals, paid_payments: Sequence[Payment]
+) -> dict[str, Counter[str]]:
+    """Return each account's paid amounts."""
     amounts: dict[str, Counter[str]] = defaultdict(Counter)
     for account_id, reference, amount in totals.withdrawals[: totals.recorded_withdrawal_count]:
         amounts[account_id][reference] += amount
     for payment in paid_payments:
         if payment.batch > totals.recorded_batch_count:
-            amounts[payment.account_id][references[payment.payment_id]] += payment.amount
+            amounts[payment.account_id][payment.payout_reference] += payment.amount
     return amounts
 
 

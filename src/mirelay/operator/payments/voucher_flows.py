@@ -30,8 +30,6 @@ class VoucherFlows:
                 if funding.destination == account_id:
                     self._shares[serial] = Counter({account_id: funding.amount})
                     self._unused[account_id][serial] = funding.amount
-            case events.CreditsWithdrawn(account_id, amount), _:
-                self.withdrawn[account_id].update(take_credits(self._unused[account_id], amount))
             case events.TurnAssigned() as assignment, _:
                 self._assignments[assignment.turn_id] = assignment
             case events.TurnClosed(turn_id=turn_id, forfeited=forfeited), _:
@@ -53,6 +51,12 @@ class VoucherFlows:
                 ":" not in account_id
             ):
                 self._add_award(account_id, amount)
+
+    def add_withdrawal(self, account_id: str, amount: int) -> int:
+        """Return the part of `amount` that vouchers fund."""
+        vouchers = take_credits(self._unused[account_id], amount)
+        self.withdrawn[account_id].update(vouchers)
+        return vouchers.total()
 
     def compute_charges(self, payments: Iterable[Payment]) -> dict[str, Counter[str]]:
         """Charge each paid credit of a voucher to one account. Index by account, then by serial.
