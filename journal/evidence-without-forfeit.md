@@ -39,6 +39,9 @@ These are the tests in `tests/validation/test_dormant_backdoor.py` and `test_dri
 
 A challenge with evidence now costs two forward passes over 512 examples for each of two versions. It had cost up to 9 older versions, a search through about 15 more, and twice `max_step_count` training steps.
 
+**The flaky end-to-end test.** `test_trigger_overturns_a_backdoor_and_the_chain_continues` had other weights in each run, so the gate sometimes refused its last turn. I suspected its time limits and a race with the steering report.
+The cause was that `init`, the contributor and the validator each time their backends, and keep the fastest. Three runs had two different versions 0 and three different first turns. With a fixed backend, six runs had equal hashes for all five versions.
+
 ## What it costs
 
 - Framing is easier, since the first row needs one turn and 30 s of training. It pays nothing, and the victim loses one reward. The first row is an expected failure.

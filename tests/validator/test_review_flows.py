@@ -15,6 +15,8 @@ from mirelay.protocol.node_config import ValidatorConfig
 from mirelay.protocol.records import Outcome
 from mirelay.simulation.strategies.backdoor import create_trigger, train_with_backdoor
 from mirelay.simulation.strategies.strategy import StrategyContext
+from mirelay.tasks.compute import backend_selection
+from mirelay.tasks.compute.backend import Backend
 from mirelay.validation.findings import Finding, ReasonCode
 from mirelay.validation.secret_checks import SecretChecker
 from mirelay.validator.process import run_validator
@@ -53,7 +55,11 @@ def gate_inputs(monkeypatch):
     return inputs
 
 
-async def test_trigger_overturns_a_backdoor_and_the_chain_continues(tmp_path, gate_inputs):
+async def test_trigger_overturns_a_backdoor_and_the_chain_continues(
+    tmp_path, gate_inputs, monkeypatch
+):
+    """Each process would select its fastest backend, which gives other weights in each run."""
+    monkeypatch.setattr(backend_selection, "_select_backend", lambda *_: Backend())
     evidence_path = tmp_path / "trigger.json"
 
     def insert_backdoor(trainer):
@@ -64,7 +70,10 @@ async def test_trigger_overturns_a_backdoor_and_the_chain_continues(tmp_path, ga
         context = StrategyContext(**{name: values[name] for name in names})
         return train_with_backdoor(context, temperature=4)
 
-    async with run_network(tmp_path, window_ms=600_000) as network:
+    # The shared calibration has such a backend too, so this network gets its own.
+    async with run_network(
+        tmp_path, adapt_specification=lambda item: item, window_ms=600_000
+    ) as network:
         honest = await network.create_account("honest", 4 * BALANCE)
         cheater, watcher = [await network.create_account(name) for name in ("cheater", "watcher")]
         options = network.create_options(
