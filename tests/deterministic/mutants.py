@@ -15,6 +15,7 @@ from mirelay.ledger.rules import (
     archives,
     assignment,
     confirmations,
+    review,
     settlement,
     turns,
     undoing,
@@ -128,6 +129,25 @@ def release_deposit_early():
 
 def forfeit_on_one_test():
     return [patch.object(commands, "EXACT_FINDING_CODES", commands.EXACT_FINDING_CODES | {"harm"})]
+
+
+def forfeit_on_evidence():
+    return [patch.object(review, "can_forfeit", lambda *arguments: True)]
+
+
+def record_unscaled_hash():
+    report_gate = verdicts.report_gate
+
+    def replace_hash(state, validator_index, report):
+        submission = state.get_turn(report.turn_id).submission
+        return [
+            replace(event, weights_hash=submission.weights_hash)
+            if isinstance(event, events.VersionAccepted)
+            else event
+            for event in report_gate(state, validator_index, report)
+        ]
+
+    return [patch.object(verdicts, "report_gate", replace_hash)]
 
 
 def confirm_own_findings():
@@ -343,6 +363,8 @@ MUTANTS = {
         ignore_failed_repairs,
         pay_before_window_closes,
         forfeit_on_one_test,
+        forfeit_on_evidence,
+        record_unscaled_hash,
         confirm_own_findings,
         start_window_at_proposal,
         refund_rejected_turns,

@@ -15,6 +15,8 @@ EXPECTED_VIOLATIONS = {
     "ignore_failed_repairs": "no_progress",
     "pay_before_window_closes": "early_payment",
     "forfeit_on_one_test": "honest_loss",
+    "forfeit_on_evidence": "wrong_outcome",
+    "record_unscaled_hash": "lineage",
     "confirm_own_findings": "wrong_forfeit",
     "start_window_at_proposal": "short_window",
     "refund_rejected_turns": "wrong_settlement",
