@@ -175,3 +175,19 @@ def test_update_count_is_the_nearest_to_the_collection_size(example_count, expec
     with mock.patch.object(PreconditionedOptimizer, "step", autospec=True) as step:
         network.train_turn(np.arange(example_count))
     assert step.call_count - 1 == expected  # Reading the weights makes one more call.
+
+
+@pytest.mark.parametrize(("has_batch_norm", "expected_sizes"), [(False, [30, 2]), (True, [24, 8])])
+def test_split_step_leaves_enough_examples_for_batch_statistics(has_batch_norm, expected_sizes):
+    network = Network(batch_size=32)
+    arguments = network.runner, network.recipe, network.weights, DATASET, np.arange(32)
+    with (
+        start_recipe_session(*arguments, seed=0, metric=network.metric) as session,
+        mock.patch.object(DATASET, "load_batch", wraps=DATASET.load_batch) as load_batch,
+    ):
+        session._model.norm = torch.nn.BatchNorm1d(1, affine=False, track_running_stats=False)
+        session._model.norm.train(has_batch_norm)
+        session.run_partial_step(0.01)
+        del session._model.norm
+        session.run_step()
+    assert [len(call.args[0]) for call in load_batch.call_args_list] == expected_sizes

@@ -11,6 +11,7 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor, nn
+from torch.nn.modules.batchnorm import _BatchNorm
 from torch.optim import Optimizer
 
 from mirelay.tasks.compute.backend import Backend
@@ -40,6 +41,7 @@ _MAX_EARLY_UPDATE_COUNT = 16  # Each call of the optimizer iterates over all par
 _MIN_RECOMPUTING_PARAMETER_COUNT = 1 << 26
 
 _MIN_REMAINDER_COUNT = 2  # Batch statistics need two examples.
+_MIN_BATCH_NORM_SHARE = 1 / 4  # The remainder alone updates the version's running statistics.
 
 # Past either limit within one step, the weights or most of the data cause the non-finite losses.
 _MAX_BATCH_ATTEMPT_COUNT = 16
@@ -154,6 +156,8 @@ class TrainingSession:
 
         It needs a `PreconditionedOptimizer`, and does not change the result of that step.
         """
+        if any(isinstance(item, _BatchNorm) and item.training for item in self._model.modules()):
+            remaining_share = max(remaining_share, _MIN_BATCH_NORM_SHARE)
         count = self._count_batch_examples()
         remaining_count = max(int(remaining_share * count), _MIN_REMAINDER_COUNT)
         if self._remainder is None and count >= 2 * remaining_count:
