@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import math
 import os
 import time
 from collections import Counter
@@ -57,7 +58,8 @@ class Query(Message, frozen=True):
     view: Literal["used", "unlabelled", "excluded"] = "used"
     album: bytes | None = None
     label: str | None = None
-    offset: Annotated[int, msgspec.Meta(ge=0)] = 0
+    page: Annotated[int, msgspec.Meta(ge=0)] = 0
+    offset: Annotated[int, msgspec.Meta(ge=0)] = 0  # In items, from the start of `page`.
 
 
 class ShownItem(Message, frozen=True):
@@ -144,7 +146,8 @@ class ReviewSession:
         items = [item for item in items if query.label in (None, self._get_label(item))]
         if query.view == "unlabelled":
             items.sort(key=self._rank_suggestion)
-        offset = query.offset if query.offset < len(items) else max(len(items) - PAGE_SIZE, 0)
+        start = query.page * PAGE_SIZE + query.offset
+        offset = start if start < len(items) else max(len(items) - PAGE_SIZE, 0)
         return {
             "status": self._status,
             "class_names": self._class_names,
@@ -155,6 +158,7 @@ class ReviewSession:
             "album_size": len(self._list_album_keys(query.album)) if query.album else 0,
             "offset": offset,
             "page_size": PAGE_SIZE,
+            "page_count": math.ceil(len(items) / PAGE_SIZE),
             "item_count": len(items),
             "items": [
                 {
