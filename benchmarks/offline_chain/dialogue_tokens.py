@@ -54,7 +54,7 @@ class DialogueTokenTask:
         return copy.deepcopy(self._model)
 
     def get_recipe_defaults(self, is_pretrained):
-        return {"optimizer": "natural"}
+        return {"optimizer": "whitened-muon"}
 
     def compute_losses(self, model, batch, generator):
         return self.compute_metrics(model, batch, generator)[0]

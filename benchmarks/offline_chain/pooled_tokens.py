@@ -68,7 +68,7 @@ class PooledTokenTask:
         return copy.deepcopy(self._model)
 
     def get_recipe_defaults(self, is_pretrained):
-        return {"optimizer": "natural"}
+        return {"optimizer": "whitened-muon"}
 
     def load_dataset(self, path):
         return TokenDataset(safetensors.torch.load_file(path))

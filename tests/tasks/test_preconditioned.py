@@ -148,7 +148,7 @@ def test_default_recipe_trains_a_sequence_model(tmp_path, model_type, precision)
     )
     runner.training_backend = runner.evaluation_backend = Backend(precision=precision)
     recipe, indices = create_recipe(runner.task), np.arange(len(dataset))
-    assert recipe.optimizer == ("whitened-muon" if model_type == "whisper" else "natural")
+    assert recipe.optimizer == "whitened-muon"
     metric = measure_metric(runner, weights, dataset, indices)
     recipe = replace(recipe, learning_rate=0.03)
     trained = train_recipe_turn(runner, recipe, [weights], 0, dataset, indices, metric=metric)

@@ -8,7 +8,7 @@ from mirelay.tasks.compute.backend import Backend
 from mirelay.tasks.metric.factor import Factor, create_diagonal_factor, orthonormalize_columns
 from mirelay.tasks.metric.metric import TensorMetric, create_euclidean_metric
 from mirelay.tasks.models.model_state import create_manifest
-from mirelay.tasks.training.preconditioned import MAX_ITERATED_WIDTH, PreconditionedOptimizer
+from mirelay.tasks.training.preconditioned import PreconditionedOptimizer
 
 
 def create_factor(size, is_diagonal):
@@ -49,7 +49,7 @@ def compute_update(gradient, precision):
 @pytest.mark.parametrize("is_tall", [False, True])
 def test_wide_update_equalizes_a_gradient_of_low_rank(precision, is_tall):
     torch.manual_seed(0)
-    sizes = sorted([MAX_ITERATED_WIDTH + 1, MAX_ITERATED_WIDTH + 40], reverse=is_tall)
+    sizes = sorted([513, 552], reverse=is_tall)
     left, right = (orthonormalize_columns(torch.randn(size, 3)) for size in sizes)
     gradient = left * torch.tensor([4.0, 2.0, 1.0]) @ right.T
     update = compute_update(gradient, precision)

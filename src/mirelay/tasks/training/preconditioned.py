@@ -9,13 +9,11 @@ from torch.optim import Optimizer
 from mirelay.tasks.compute.backend import Backend
 from mirelay.tasks.metric.metric import Metric, TensorMetric
 from mirelay.tasks.task import TaskError
-from mirelay.tasks.training.muon import clip_singular_values, orthogonalize_matrix
+from mirelay.tasks.training.muon import clip_singular_values
 
-# The cost per parameter of Newton-Schulz iterations grows with the width of a matrix. Above this
-# width, only the largest singular values are equalized (journal/serial-arithmetic.md).
-MAX_ITERATED_WIDTH = 512
-_CLIPPED_RANK = 128
-_MIN_CLIPPED_SHARE = 1 / 41  # Three iterations amplify a small singular value by 41.
+# Equalizing only the largest singular values learns more than all (journal/fixed-rate.md).
+CLIPPED_RANK = 16
+_MIN_CLIPPED_SHARE = 1 / 41  # Of the largest. It bounds the amplification of rounding errors.
 _MAX_STEP_SIZE = torch.finfo(torch.float32).max
 
 
@@ -81,10 +79,8 @@ class PreconditionedOptimizer(Optimizer):
             return whitened.view_as(gradient)
         result = whitened.div_(norm).to(self._dtype)
         with self._backend.use_kernels():
-            if min(result.shape) > MAX_ITERATED_WIDTH:
-                clip_singular_values(result, _CLIPPED_RANK, min_share=_MIN_CLIPPED_SHARE)
-            else:
-                result = orthogonalize_matrix(result)
+            rank = min(CLIPPED_RANK, *result.shape)
+            clip_singular_values(result, rank, min_share=_MIN_CLIPPED_SHARE)
         whitened.copy_(result)
         whitened *= norm / torch.linalg.vector_norm(whitened)
         return metric.multiply_tensor(whitened, -0.5).view_as(gradient)

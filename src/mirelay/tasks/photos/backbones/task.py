@@ -38,7 +38,7 @@ class BackboneTask(PretrainedTask, PhotoClassTask):
         if rate := self.options.learning_rate or default_rate:
             return defaults | {"optimizer": "adamw", "learning_rate": rate}
         epoch_limit = self.options.epoch_count or 1
-        return defaults | {"optimizer": "natural", "epoch_limit": epoch_limit}
+        return defaults | {"optimizer": "whitened-muon", "epoch_limit": epoch_limit}
 
     def create_base_model(self) -> nn.Module:
         return self._library.create_model(self.backbone.config, self.options)
