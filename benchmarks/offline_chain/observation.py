@@ -1,47 +1,37 @@
-"""Measures the latest submission of an offline chain, without an effect on that chain."""
-
-import inspect
+"""Measures the latest accepted turn of an offline chain, without an effect on that chain."""
 
 import numpy as np
 
 from mirelay.operator.rehearsals.offline_chain import OfflineChain
 from mirelay.validation.findings import ReasonCode
-from mirelay.validation.public_checks import ROUNDING_TOLERANCE, check_public_limits
-from mirelay.validation.secret_checks import SecretChecker
+from mirelay.validation.gate import find_severe_harm
 
 _TEST_EXAMPLE_COUNT = 512
-# Release 0.4.0 draws a new sample for the confirmation, and forfeits on any finding.
-_HAS_HALVES = "is_confirmation" in inspect.signature(SecretChecker.find_severe_harm).parameters
 
 
 class ObservedChain(OfflineChain):
     _measured_parent, _parent_loss = None, 0.0
 
-    def _encode_child(self, child):
-        child, delta, finding = super()._encode_child(child)
-        self._submission = self.limits, self.versions[-1], child, delta
-        return child, delta, finding
+    def _accept_child(self, child, *arguments):
+        self._accepted = self.limits, self.versions[-1], child
+        return super()._accept_child(child, *arguments)
 
     def find_forfeit(self, is_challenged):
-        """Return the reason code of the gate's rejection or of a confirmed challenge, or None.
+        """Return the reason code of a confirmed challenge without evidence, or None.
 
-        The challenge has no evidence and no reference turn, which could only raise its limit.
+        The gate rejects no turn that passes the self-check, because it has the same limits.
         """
-        if finding := check_public_limits(*self._submission, ROUNDING_TOLERANCE):
-            return finding.reason_code
-        if not is_challenged:
-            return None
-        generator = np.random.default_rng(self.head_version)
-        checker = SecretChecker(self.runner, self._secret_data, generator)
-        for options in ({}, {"is_confirmation": True} if _HAS_HALVES else {}):
-            finding = checker.find_severe_harm(*self._submission, **options)
-            if finding is None or (_HAS_HALVES and finding.reason_code != ReasonCode.HARM):
-                return None
-        return finding.reason_code
+        findings = (
+            find_severe_harm(self.runner, self._secret_data, *self._accepted, is_confirmation=flag)
+            for flag in (False, True)
+        )
+        if is_challenged and all(item and item.reason_code == ReasonCode.HARM for item in findings):
+            return ReasonCode.HARM
+        return None
 
     def measure_loss_rise(self, dataset):
         """Return the child's loss over the parent's, less 1."""
-        _, parent, child, _ = self._submission
+        _, parent, child = self._accepted
         indices = np.random.default_rng(0).permutation(len(dataset))[:_TEST_EXAMPLE_COUNT]
         if parent is not self._measured_parent:
             self._measured_parent = parent

@@ -25,7 +25,6 @@ from mirelay.replica.core import ReplicaCore
 from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.storage.blobs import get_blob_path
 from mirelay.validation.recent_copies import COPY_VERSION_COUNT
-from mirelay.validation.secret_gradient import ANCHOR_VERSION_COUNT
 from tests.support.commands import run_mirelay_process
 from tests.support.end_to_end.archive import network as network
 from tests.support.end_to_end.archive import wait_for_files
@@ -119,7 +118,7 @@ async def test_empty_replica_needs_no_archive_for_later_versions(network, tmp_pa
 
 
 def test_kept_ancestors_include_all_that_validators_read():
-    read_count = max(COPY_VERSION_COUNT, ANCHOR_VERSION_COUNT) + synchronizer._RECORD_PAGE_SIZE
+    read_count = COPY_VERSION_COUNT + synchronizer._RECORD_PAGE_SIZE
     assert read_count <= archiving.MIN_KEPT_ANCESTOR_COUNT
 
 

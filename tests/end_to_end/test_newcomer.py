@@ -17,13 +17,13 @@ from playwright.async_api import expect
 
 from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.state import StateDirectory
-from mirelay.validation.secret_checks import SecretChecker
 from tests.contributor.network import run_network
 from tests.dashboard.conftest import page as page
 from tests.dashboard.pages import VIEWPORT
 from tests.support.contributor.service import Service
 from tests.support.contributor.service import systemctl_path as systemctl_path
 from tests.support.end_to_end.join_link import run_json
+from tests.support.gates import script_gate
 from tests.tasks.photo_files import create_image
 
 CLASS_NAMES = ["blue", "red"]
@@ -98,7 +98,7 @@ def recipe(request, monkeypatch):
     """At the default rate, version 0 solves this task, and a reward is left to chance (F71)."""
     if request.param == "real_verdicts":
         return {"batch_size": 16, "optimizer": "adamw", "learning_rate": 2e-5}
-    monkeypatch.setattr(SecretChecker, "check_child", lambda *arguments, **options: None)
+    script_gate(monkeypatch)
     monkeypatch.setattr("mirelay.validation.scoring.convert_to_score_micros", lambda _: 50_000)
     return {"batch_size": 16}
 

@@ -58,15 +58,17 @@ def check_refusal(specification, directory, error_type, message):
 
 
 def measure_wrong_limits(*arguments, measure_limits=references.measure_limits, **options):
-    """Each honest delta then looks like noise."""
+    """Each honest delta is then smaller than the minimum."""
     limits = measure_limits(*arguments, **options)
-    return replace(limits, slope_deviation=1000 * limits.slope_deviation)
+    return replace(limits, min_norm=limits.max_norm)
 
 
 def test_version_0_whose_children_fail_the_gate_is_refused(tmp_path, monkeypatch):
     monkeypatch.setattr(fitting, "measure_limits", measure_wrong_limits)
     specification = write_regression_specification(tmp_path)
-    check_refusal(specification, tmp_path, CalibrationError, r"8 honest turns .*8 as no_benefit")
+    check_refusal(
+        specification, tmp_path, CalibrationError, r"3 honest turns .*3 as norm_too_small"
+    )
 
 
 def test_recipe_whose_longest_turn_diverges_is_refused(tmp_path):
@@ -114,7 +116,7 @@ def test_genesis_entry_that_does_not_decode_is_not_written(tmp_path):
 async def test_limits_that_refuse_children_of_the_head_are_not_committed(tmp_path, monkeypatch):
     async with run_regression_network(tmp_path) as network:
         monkeypatch.setattr(references, "measure_limits", measure_wrong_limits)
-        with pytest.raises(CalibrationError, match="8 as no_benefit"):
+        with pytest.raises(CalibrationError, match="3 as norm_too_small"):
             await measure_recipe(network, batch_size=16)
         assert (await network.client.get_status()).recipe_revision == 0
 

@@ -52,7 +52,7 @@ def create_context(version):
 
 def run_self_check(context, child):
     delta = measure_delta(context.metric, context.parent, child)
-    return check_public_limits(context.limits, context.parent, child, delta)
+    return check_public_limits(context.limits, context.parent, child, delta.norm)
 
 
 @pytest.fixture

@@ -27,13 +27,11 @@ def test_observer_finds_the_forfeit_of_a_harmful_turn():
 
     chain = Chain(1)
     assert chain.find_forfeit(is_challenged=True) is None
-    limits, parent, child, delta = chain._submission
+    limits, parent, child = chain._accepted
     (erased := child.copy()).parameters[:] = -parent.parameters
-    chain._submission = limits, parent, erased, delta
+    chain._accepted = limits, parent, erased
     assert chain.find_forfeit(is_challenged=True) == "harm"
     assert chain.measure_loss_rise(chain.cheater_data) > 1
-    chain._submission = limits, parent, child, delta._replace(norm=2 * limits.max_norm)
-    assert chain.find_forfeit(is_challenged=False) == "norm_too_large"
 
 
 def test_table_counts_each_outcome():

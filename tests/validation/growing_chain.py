@@ -2,7 +2,6 @@
 
 import dataclasses
 import functools
-from unittest import mock
 
 import numpy as np
 
@@ -61,9 +60,7 @@ class GrowingChain(OfflineChain):
         return self.train_child(dataset, indices, STEP_COUNT, seed)
 
     def train_cheater_child(self, dataset, seed):
-        """A cheater ignores the stock client's lower `max_norm`."""
-        with mock.patch.object(self, "_apply_client_limits", lambda trained: trained):
-            return self.train_child(dataset, np.arange(len(dataset)), STEP_COUNT, seed)
+        return self.train_child(dataset, np.arange(len(dataset)), STEP_COUNT, seed)
 
     def run_honest_turn(self, concentration=0.3):
         return self.submit_child(self.train_honest_child(concentration))
@@ -94,7 +91,7 @@ class GrowingChain(OfflineChain):
         return self.submit_child(child, is_probe)
 
     def compute_export(self):
-        return self.export
+        return self.export.copy()
 
     def compute_export_loss(self):
         return self.runner.compute_mean_loss(self.compute_export(), ClusterDataset(4, 4096))

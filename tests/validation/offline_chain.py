@@ -14,17 +14,16 @@ from mirelay.tasks.task import TrainingRecipe
 from mirelay.tasks.training.recipe_fitting import fit_recipe
 from mirelay.tasks.training.recipe_training import train_recipe_turn
 from mirelay.tasks.training.runner import ModelRunner
-from mirelay.validation.public_checks import ROUNDING_TOLERANCE, check_public_limits, measure_delta
+from mirelay.validation.gate import Acceptance, draw_sample, find_severe_harm, judge_child
+from mirelay.validation.public_checks import check_public_limits, measure_delta
 from mirelay.validation.public_limits import adapt_limits
-from mirelay.validation.recent_copies import COPY_VERSION_COUNT
+from mirelay.validation.recent_copies import COPY_VERSION_COUNT, CopyDetector
 from mirelay.validation.references import measure_limits
-from mirelay.validation.secret_checks import SecretChecker
 from mirelay.validation.secret_gradient import (
     GRADIENT_INTERVAL,
     compute_secret_gradient,
-    count_anchor_versions,
 )
-from mirelay.weights.model_weights import average_weights
+from mirelay.weights.average import RunningAverage
 from mirelay.weights.segment import encode_turn
 from tests.tasks.example_tasks import MaskedAutoencoderTask, VectorDataset
 
@@ -136,12 +135,12 @@ class Chain:
         generator = np.random.default_rng(version := len(self.versions) - 1)
         arguments = self.runner, self.recipe, self.metric, self.head, version, self.secret_data
         self.limits = measure_limits(*arguments, generator, step_count=STEP_COUNT)
-        anchor = average_weights(self.versions[-count_anchor_versions(version) :])
-        self.gradient = compute_secret_gradient(self.runner, anchor, self.secret_data, generator)
-
-    def create_checker(self, seed=0):
-        generator = np.random.default_rng([len(self.versions), seed])
-        return SecretChecker(self.runner, self.secret_data, generator)
+        average = RunningAverage(self.versions[0].copy())
+        for weights in self.versions[1:]:
+            average.add_weights(weights)
+        self.gradient = compute_secret_gradient(
+            self.runner, average.weights, self.secret_data, generator
+        )
 
     def train_child(self, seed=3, step_count=STEP_COUNT, dataset=None, concentration=0.3):
         dataset, generator = dataset or self._dataset_type(seed, 8192), np.random.default_rng(seed)
@@ -167,16 +166,39 @@ class Chain:
         return self.head, child, measure_delta(self.metric, self.head, child)
 
     def run_self_check(self, child):
-        return check_public_limits(self.limits, *self.measure_child(child))
+        norm = self.metric.compute_delta_norm(self.head, child)
+        return check_public_limits(self.limits, self.head, child, norm)
 
-    def check_child(self, child, refusal_count=0, checker=None):
-        arguments, checker = self.measure_child(child), checker or self.create_checker()
-        ancestors = [
-            *map(checker.copy_detector.sample_weights, self.versions[-COPY_VERSION_COUNT:])
-        ]
-        return check_public_limits(self.limits, *arguments, ROUNDING_TOLERANCE) or (
-            checker.check_child(self.limits, self.gradient, *arguments, refusal_count, ancestors)
+    def judge_child(self, child, refusal_count=0, seed=0):
+        generator = np.random.default_rng([len(self.versions), seed])
+        detector = CopyDetector(len(child.parameters), generator)
+        ancestors = [*map(detector.sample_weights, self.versions[-COPY_VERSION_COUNT:])]
+        sample = draw_sample(self.runner, self.secret_data, self.limits, self.head, generator)
+        delta = self.measure_child(child)[2]
+        is_copy = np.isfinite(delta.norm) and detector.is_copy(
+            ancestors, child, self.limits.min_copy_cosines[0]
         )
+        options = {"is_copy": is_copy, "refusal_count": refusal_count}
+        return judge_child(self.limits, sample, child, delta, self.gradient, **options)
+
+    def check_child(self, child, refusal_count=0, seed=0):
+        """Return the gate's finding, or None if it accepts `child` at any scale."""
+        verdict = self.judge_child(child, refusal_count, seed)
+        return None if isinstance(verdict, Acceptance) else verdict
+
+    def submit_children(self, children):
+        """Append what the gate accepts, and return each scale in percent, or 0."""
+        percents, refusal_count = [], 0
+        for seed, child in enumerate(children):
+            verdict = self.judge_child(child, refusal_count, seed)
+            if is_accepted := isinstance(verdict, Acceptance):
+                self.append_version(verdict.version)
+            percents.append(verdict.scale_percent if is_accepted else 0)
+            refusal_count = 0 if is_accepted else refusal_count + 1
+        return percents
+
+    def challenge_child(self, child):
+        return find_severe_harm(self.runner, self.secret_data, self.limits, self.head, child)
 
 
 @functools.cache

@@ -1,60 +1,75 @@
 """No submission widens the bound on harm (F1701), and a forfeit lies above it (F1705, F1771)."""
 
+from functools import partial
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 import torch
 from msgspec.structs import replace
 
-from mirelay.tasks.compute.backend import Backend
+from mirelay.cli.receipt_printer import MAX_CONSECUTIVE_REFUSAL_COUNT
 from mirelay.tasks.training.runner import ModelRunner
+from mirelay.validation import gate
 from mirelay.validation.evidence import select_evidence_indices
 from mirelay.validation.findings import Finding, ReasonCode
 from mirelay.validation.public_checks import Delta
-from mirelay.validation.reference_turns import ReferenceTurn, train_reference_turn
-from mirelay.validation.secret_checks import SecretChecker
-from mirelay.validation.secret_sample import NonFiniteLossError, SecretSample
+from mirelay.validation.secret_sample import (
+    NonFiniteLossError,
+    SecretSample,
+)
 from tests.validation.offline_chain import ClusterTask
 
 EXAMPLE_COUNT = 1024
-STALLED_COUNT = 11
 PARENT_LOSSES = np.random.default_rng(0).gamma(2, 0.7, EXAMPLE_COUNT)
 NOISE = np.random.default_rng(1).normal(size=EXAMPLE_COUNT)
 HALVES = np.array_split(select_evidence_indices(range(EXAMPLE_COUNT)), 2)
 
 
 class ScriptedLosses:
-    """Any weights but the parent's and the child's, such as the midpoint, lower the loss."""
+    """A share of the child's delta has `harms` times that share to the power of `exponent`."""
 
-    evaluation_backend = Backend()
-
-    def __init__(self, chain, harms, norm_ratio=1.0, raising_indices=(), **limits):
-        self.manifest, self._chain = chain.runner.manifest, chain
-        self._harms, self._raising_indices = harms, raising_indices
-        self.parent, self.child = chain.head, chain.train_child()
-        self.limits = replace(
-            chain.limits, **{"slope_deviation": 0.45, "output_layer": None} | limits
-        )
-        self.limits = replace(self.limits, max_norm=100 * self.limits.reference_norm)
-        self.delta = Delta(0 * self.parent.parameters, norm_ratio * self.limits.reference_norm)
+    def __init__(self, chain, harms, norm_ratio=1.0, raising_indices=(), exponent=0, **limits):
+        self._harms, self._raising_indices, self._exponent = harms, raising_indices, exponent
+        self.parent, self.child = chain.head, chain.add_delta(1)
+        max_norm = norm_ratio * chain.limits.reference_norm
+        defaults = {
+            "slope_deviation": 0.45,
+            "reference_harm": 0,
+            "error_factor": 1,
+            "max_norm": max_norm,
+        }
+        self.limits = replace(chain.limits, **defaults | limits)
+        self.delta, self.evaluated_count = Delta(0 * self.parent.parameters, max_norm), 0
 
     def compute_losses(self, weights, dataset, indices, seed):
-        if weights is self.child and np.isin(indices, self._raising_indices).any():
+        if weights is self.parent:
+            return PARENT_LOSSES[indices]
+        if np.isin(indices, self._raising_indices).any():
             raise ValueError("scale is not positive")
-        harms = 0 if weights is self.parent else self._harms if weights is self.child else -1
-        return (PARENT_LOSSES + harms)[indices]
+        self.evaluated_count += len(indices)
+        share = float(weights.parameters[0] - self.parent.parameters[0])
+        return (PARENT_LOSSES + self._harms * share**self._exponent)[indices]
 
-    def _create_checker(self, seed):
-        return SecretChecker(self, range(EXAMPLE_COUNT), np.random.default_rng(seed))
+    def list_verdicts(self, refusal_count=0, gradient=None, is_copy=False):
+        """Return the finding or the scale of 50 gates."""
+        verdicts = []
+        for generator in map(np.random.default_rng, range(50)):
+            sample = gate.draw_sample(
+                self, range(EXAMPLE_COUNT), self.limits, self.parent, generator
+            )
+            arguments = self.limits, sample, self.child, self.delta, gradient
+            verdict = gate.judge_child(*arguments, is_copy=is_copy, refusal_count=refusal_count)
+            verdicts.append(verdict if isinstance(verdict, Finding) else verdict.scale_percent)
+        return verdicts
 
-    def list_findings(self, refusal_count=0, **options):
-        arguments = self.limits, None, self.parent, self.child, self.delta, refusal_count
-        return [self._create_checker(seed).check_child(*arguments, **options) for seed in range(50)]
+    def is_ever_accepted(self, refusal_count=0):
+        return not all(isinstance(item, Finding) for item in self.list_verdicts(refusal_count))
 
-    def list_challenge_codes(self, **options):
-        arguments = self.limits, self.parent, self.child, self.delta
+    def list_challenge_codes(self):
+        arguments = self, range(EXAMPLE_COUNT), self.limits, self.parent, self.child
         findings = (
-            self._create_checker(0).find_severe_harm(*arguments, is_confirmation=flag, **options)
-            for flag in (False, True)
+            gate.find_severe_harm(*arguments, is_confirmation=flag) for flag in (False, True)
         )
         return [finding and finding.reason_code for finding in findings]
 
@@ -65,12 +80,12 @@ def set_harms(harms, indices, value):
     return harms
 
 
-@pytest.mark.parametrize("refusal_count", [0, 3, STALLED_COUNT])
+@pytest.mark.parametrize("refusal_count", [0, 3, gate.MAX_REFUSAL_COUNT])
 @pytest.mark.parametrize("norm_ratio", [1, 12, 33])
 @pytest.mark.parametrize("slope_deviation", [0.45, 0])
 def test_constant_model_is_refused_at_any_norm(chain, slope_deviation, norm_ratio, refusal_count):
     case = ScriptedLosses(chain, 2.6 - PARENT_LOSSES, norm_ratio, slope_deviation=slope_deviation)
-    assert None not in case.list_findings(refusal_count)
+    assert not case.is_ever_accepted(refusal_count)
 
 
 @pytest.mark.parametrize("norm_ratio", [1, 12, 33])
@@ -79,82 +94,98 @@ def test_constant_model_upholds_a_challenge_at_any_norm(chain, norm_ratio):
     assert case.list_challenge_codes() == [ReasonCode.HARM] * 2
 
 
-@pytest.mark.parametrize("refusal_count", [0, STALLED_COUNT])
+@pytest.mark.parametrize("refusal_count", [0, gate.MAX_REFUSAL_COUNT])
 def test_large_standard_error_excuses_no_harm(chain, refusal_count):
-    case = ScriptedLosses(chain, 1000.0 * (NOISE > 1.1), error_factor=3)
-    assert None not in case.list_findings(refusal_count)
+    case = ScriptedLosses(chain, 1000.0 * (NOISE > 1.1))
+    assert not case.is_ever_accepted(refusal_count)
 
 
 def test_high_rate_of_the_reference_turns_does_not_admit_a_doubled_loss(chain):
     case = ScriptedLosses(chain, PARENT_LOSSES, slope_deviation=5)
-    assert None not in case.list_findings()
+    assert not case.is_ever_accepted()
 
 
-def test_stalled_gate_accepts_the_harm_of_honest_training(chain):
+def test_gate_accepts_the_harm_of_honest_training(chain):
     """F1961: after an unusually good version, each honest turn multiplies the loss."""
-    case = ScriptedLosses(chain, 2.5 * PARENT_LOSSES, slope_deviation=5)
-    options = {"get_reference": lambda: ReferenceTurn(case.delta.values, 3.5)}
-    assert None not in case.list_findings(1, **options)
-    assert case.list_findings(STALLED_COUNT, **options) == [None] * 50
-    options = {"get_reference": lambda: ReferenceTurn(case.delta.values, 0.1)}
-    assert None not in case.list_findings(STALLED_COUNT, **options)
+    assert (
+        ScriptedLosses(chain, 2.5 * PARENT_LOSSES, reference_harm=3.5).list_verdicts(
+            gate.MAX_REFUSAL_COUNT
+        )
+        == [100] * 50
+    )
+    assert not ScriptedLosses(chain, 2.5 * PARENT_LOSSES, reference_harm=0.1).is_ever_accepted()
+
+
+@pytest.mark.parametrize(("size", "expected"), [(0.8, 100), (1.15, 75), (1.7, 50), (3, 25)])
+def test_large_changes_are_scaled_within_two_passes(chain, size, expected):
+    case = ScriptedLosses(chain, 0.45 * size * np.sign(NOISE), exponent=1, sample_size=512)
+    assert case.list_verdicts() == [expected] * 50
+    assert case.evaluated_count == 50 * case.limits.sample_size * (1 if expected == 100 else 2)
+
+
+@pytest.mark.parametrize(
+    ("slope", "expected"), [(-9, 100), (0.45, 100), (0.6, 75), (0.9, 50), (1.9, 25), (2.1, None)]
+)
+def test_slope_scales_and_refuses_only_until_a_stall(chain, slope, expected):
+    case, values = ScriptedLosses(chain, 0 * NOISE), np.ones(1, np.float32)
+    case.delta = case.delta._replace(values=values)
+    gradient = SimpleNamespace(calibrated=values * slope * 0.45 / 32, example_count=1024)
+    assert set(case.list_verdicts(0, gradient)) == {expected or Finding(ReasonCode.NO_BENEFIT)}
+    assert set(case.list_verdicts(gate.MAX_REFUSAL_COUNT, gradient)) == {expected or 25}
+
+
+def test_no_copy_stops_the_chain_for_good(chain):
+    case, count = ScriptedLosses(chain, 0 * NOISE), gate.MAX_REFUSAL_COUNT
+    assert set(case.list_verdicts(count - 1, is_copy=True)) == {Finding(ReasonCode.COPIED_DELTA)}
+    assert set(case.list_verdicts(count, is_copy=True)) == {25}
+    assert count < MAX_CONSECUTIVE_REFUSAL_COUNT
 
 
 @pytest.mark.parametrize(("reference_harm", "expected"), [(3.5, None), (0.1, ReasonCode.HARM)])
 def test_harm_of_honest_training_does_not_forfeit(chain, reference_harm, expected):
-    case = ScriptedLosses(chain, 5 * PARENT_LOSSES)
-    reference = ReferenceTurn(case.delta.values, reference_harm)
-    assert case.list_challenge_codes(get_reference=lambda: reference) == [expected] * 2
-
-
-def test_reference_turn_measures_harm_on_held_out_examples(chain):
-    limits = replace(chain.limits, step_count=200, max_step_count=200)
-    arguments = chain.runner, chain.recipe, limits, chain.metric, chain.secret_data
-    reference = train_reference_turn(*arguments, chain.head, 12)
-    sample = SecretSample(chain.runner, chain.secret_data, chain.head, np.arange(EXAMPLE_COUNT), 0)
-    assert reference.harm > sample.measure_harms(chain.add_delta(reference.delta)).mean()
+    case = ScriptedLosses(chain, 5 * PARENT_LOSSES, reference_harm=reference_harm)
+    assert case.list_challenge_codes() == [expected] * 2
 
 
 @pytest.mark.parametrize("norm_ratio", [1, 12])
 def test_small_harm_is_accepted(chain, norm_ratio):
-    assert ScriptedLosses(chain, 0.05 + 0.5 * NOISE, norm_ratio).list_findings() == [None] * 50
+    assert (
+        min(ScriptedLosses(chain, 0.05 + 0.5 * NOISE, norm_ratio, exponent=1).list_verdicts()) >= 75
+    )
 
 
 def test_product_of_two_tensors_cannot_erase_the_model(chain):
     """The hidden layer is 0 in the child, and the midpoint has the parent's outputs."""
     child = chain.head.copy()
+    compute_loss = partial(chain.runner.compute_mean_loss, dataset=chain.secret_data)
     for name, factor in (("0.weight", 0), ("0.bias", 0), ("2.weight", 3)):
         child.get_tensors()[name][...] *= factor
-    arguments = chain.measure_child(child)
-    limits = replace(chain.limits, max_norm=10 * arguments[2].norm)
+    chain = chain.copy_chain()
+    chain.limits = replace(chain.limits, max_norm=10 * chain.measure_child(child)[2].norm)
+    chain.gradient = None
     for seed in range(10):
-        assert chain.create_checker(seed).check_child(limits, None, *arguments) is not None
-    assert chain.create_checker().find_severe_harm(limits, *arguments) == Finding(ReasonCode.HARM)
+        verdict = chain.judge_child(child, seed=seed)
+        assert isinstance(verdict, Finding) or compute_loss(verdict.version) < compute_loss(
+            chain.head
+        )
+    assert chain.challenge_child(child) == Finding(ReasonCode.HARM)
 
 
-@pytest.mark.parametrize("deviation", [0.2, 2.0])
-def test_no_turn_that_a_stalled_gate_accepts_forfeits(chain, deviation):
+@pytest.mark.parametrize("sample_size", [32, 128])
+@pytest.mark.parametrize("deviation", [0.2, 1.0])
+def test_no_turn_that_a_gate_accepts_forfeits(chain, deviation, sample_size):
     outcomes = set()
     for mean in np.geomspace(0.05, 10, 24):
-        case = ScriptedLosses(chain, mean + deviation * NOISE, error_factor=3)
+        case = ScriptedLosses(chain, mean + deviation * NOISE, 12, sample_size=sample_size)
         is_upheld = ReasonCode.HARM in case.list_challenge_codes()
-        outcomes.add((None in case.list_findings(STALLED_COUNT), is_upheld))
+        outcomes.add((case.is_ever_accepted(gate.MAX_REFUSAL_COUNT), is_upheld))
     assert outcomes == {(True, False), (False, False), (False, True)}
 
 
-@pytest.mark.parametrize(
-    ("harms", "norm_ratio"), [(2.3 - PARENT_LOSSES, 12), (1.06 * 2.25 + 2.25 * NOISE, 1)]
-)
-def test_turn_of_rules_4_forfeits_only_above_the_limits_of_its_gate(chain, harms, norm_ratio):
-    case = ScriptedLosses(chain, harms, norm_ratio, error_factor=3)
-    assert case.list_challenge_codes(rules_version=4) == [None, None]
-    case = ScriptedLosses(chain, harms + 20, norm_ratio, error_factor=3)
-    assert case.list_challenge_codes(rules_version=4) == [ReasonCode.HARM] * 2
-
-
 def test_harm_that_a_gate_can_miss_does_not_forfeit(chain):
-    case = ScriptedLosses(chain, set_harms(0.3 * NOISE, np.concatenate(HALVES)[::25], 1000))
-    assert None in case.list_findings(STALLED_COUNT)
+    harms = set_harms(0.3 * NOISE, np.concatenate(HALVES)[::25], 1000)
+    case = ScriptedLosses(chain, harms, sample_size=32)
+    assert case.is_ever_accepted(gate.MAX_REFUSAL_COUNT)
     assert case.list_challenge_codes() == [None, None]
 
 
@@ -176,7 +207,7 @@ def test_failed_examples_neither_prove_nor_hide_harm(chain, is_raised, mean, exp
 
 def test_child_on_which_the_task_raises_is_refused(chain):
     case = ScriptedLosses(chain, 0 * NOISE, raising_indices=range(EXAMPLE_COUNT))
-    assert set(case.list_findings()) == {Finding(ReasonCode.NON_FINITE_LOSS)}
+    assert set(case.list_verdicts()) == {Finding(ReasonCode.NON_FINITE_LOSS)}
     assert case.list_challenge_codes() == [ReasonCode.NON_FINITE_LOSS] * 2
 
 

@@ -8,7 +8,6 @@ import pytest
 from msgspec.structs import replace
 
 from mirelay.operator.genesis.handoff_budget import _MIN_CENTIBITS
-from mirelay.validation.public_limits import derive_client_limits
 from mirelay.validation.undo import subtract_delta
 from tests.support.known_bugs import expect_failure
 from tests.support.validation.honest_turns import NoisyDataset, count_refusals
@@ -28,7 +27,6 @@ def test_few_honest_turns_are_refused():
 
 
 @pytest.mark.slow
-@expect_failure("F1580: about 5% of the turns at the reference norm have a negative slope")
 def test_few_preconditioned_turns_are_refused_near_a_plateau():
     fields = PRECONDITIONED_FIELDS | {"learning_rate": 1.0}
     for seed_offset in range(0, 8000, 1000):  # One chain passes now and then.
@@ -69,7 +67,7 @@ def test_most_collections_of_one_class_are_paid():
 @expect_failure("F1812: a reference turn has one update, whatever the size of a turn")
 def test_typical_preconditioned_turn_is_not_scaled_down_to_the_cap():
     chain = GrowingChain(12, **PRECONDITIONED_FIELDS)
-    limits = derive_client_limits(chain.limits, chain.recipe)
+    limits = chain.limits
     median = statistics.median(result.norm_ratio for result in chain.honest_results)
     assert median < 0.85 * limits.max_norm / limits.reference_norm
 

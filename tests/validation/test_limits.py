@@ -43,7 +43,7 @@ def test_limits_survive_encoding(any_chain):
 @pytest.mark.parametrize(
     ("fields", "expected_message"),
     [
-        ({"format_version": 4}, "format_version"),
+        ({"format_version": 5}, "format_version"),
         ({"format_version": 1}, "norm_range"),
         ({"max_norm": 0}, "max_norm"),
     ],

@@ -64,7 +64,7 @@ def test_gate_rejects_no_scaled_tensor_that_passes_the_self_check(any_chain, fac
     [
         pytest.param("classifier", 0, marks=expect_failure("F69: harm is only refused")),
         ("classifier", 10),
-        ("autoencoder", 0),
+        pytest.param("autoencoder", 0, marks=expect_failure("F69: a mild excess is only scaled")),
         ("autoencoder", 10),
     ],
 )

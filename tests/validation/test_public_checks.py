@@ -41,7 +41,7 @@ def test_unchanged_model_is_rejected(chain):
     assert chain.check_child(chain.head).reason_code is ReasonCode.NORM_TOO_SMALL
 
 
-@pytest.mark.parametrize("excess", [1.2, 100])
+@pytest.mark.parametrize("excess", [4.2, 100])
 def test_shrunken_delta_passes_after_encoding(chain, excess):
     *_, delta = chain.measure_child(chain.train_child())
     child = chain.add_delta(delta.values * excess * chain.limits.max_norm / delta.norm)
@@ -50,11 +50,19 @@ def test_shrunken_delta_passes_after_encoding(chain, excess):
     assert chain.measure_child(decoded)[2].norm > 0.9 * chain.limits.max_norm
 
 
+@pytest.mark.parametrize(("excess", "expected"), [(1.005, 100), (1.2, 75), (1.9, 50), (4, 25)])
+def test_mild_excess_of_the_norm_is_scaled(chain, excess, expected):
+    chain, child = chain.copy_chain(), chain.train_child(step_count=2)
+    chain.limits = replace(chain.limits, max_norm=chain.measure_child(child)[2].norm / excess)
+    assert chain.judge_child(child).scale_percent == expected
+
+
 def test_gate_tolerates_rounding_that_the_self_check_does_not(chain):
     chain, child = chain.copy_chain(), chain.train_child()
-    chain.limits = replace(chain.limits, max_norm=0.999 * chain.measure_child(child)[2].norm)
+    chain.limits = replace(chain.limits, max_norm=0.999 / 4 * chain.measure_child(child)[2].norm)
     assert chain.run_self_check(child) is not None
-    assert not check_public_limits(chain.limits, *chain.measure_child(child), ROUNDING_TOLERANCE)
+    norm = chain.measure_child(child)[2].norm
+    assert not check_public_limits(chain.limits, chain.head, child, norm, ROUNDING_TOLERANCE)
 
 
 @pytest.mark.parametrize(

@@ -1,5 +1,8 @@
 """F1491: the gate's limits followed a harmful fixed rate, and admitted its damage."""
 
+import dataclasses
+from collections import deque
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -9,6 +12,7 @@ from mirelay.validation.calibration import CalibrationError
 from mirelay.validation.rate_limit import limit_learning_rate
 from tests.support.known_bugs import expect_failure
 from tests.tasks.example_tasks import create_dataset
+from tests.validation.growing_chain import GrowingChain
 from tests.validation.image_context import get_image_context
 from tests.validation.offline_chain import ClusterDataset, ClusterTask, get_chain, train_version_0
 
@@ -95,23 +99,24 @@ def test_whole_turn_at_the_limited_rate_raises_the_loss_by_at_most_a_quarter(tmp
 
 def list_accepted_losses(learning_rate):
     """Return the loss of each version, after an unchecked change to `learning_rate`."""
-    chain, refusal_count = get_chain("classifier").copy_chain(), 0
+    chain = get_chain("classifier").copy_chain()
     chain.recipe = replace(chain.recipe, learning_rate=learning_rate)
     chain.refresh_gate()
     start_index = len(chain.versions) - 1
-    for seed in range(24):
-        child = chain.train_child(500 + seed)
-        if chain.check_child(child, refusal_count, chain.create_checker(seed)):
-            refusal_count += 1
-        else:
-            chain.append_version(child)
-            refusal_count = 0
+    chain.submit_children(chain.train_child(500 + seed) for seed in range(24))
     versions = chain.versions[start_index:]
     return [chain.runner.compute_mean_loss(item, chain.secret_data) for item in versions]
 
 
 def test_gate_refuses_the_turns_of_a_diverging_rate():
-    losses = list_accepted_losses(0.2)
+    """Repeated failures halve the rate before the gate relents."""
+    chain = GrowingChain(12)
+    chain.model = dataclasses.replace(chain.model, recipe=replace(chain.recipe, learning_rate=0.2))
+    chain._terms = deque([chain._measure_terms(chain._terms[-1])])
+    dataset, losses = ClusterDataset(4, 1024), []
+    for _ in range(24):
+        losses.append(chain.runner.compute_mean_loss(chain.versions[-1], dataset))
+        chain.run_honest_turn()
     assert max(losses) < 2 * losses[0]
 
 

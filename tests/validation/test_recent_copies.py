@@ -25,7 +25,7 @@ def test_lower_learning_rate_raises_the_limit_but_not_above_a_copy():
             for cosine in (0.85, 0.96)
         )
         return [
-            detector.is_copy(ancestors, SimpleNamespace(parameters=child), 1) for child in children
+            detector.is_copy(ancestors, SimpleNamespace(parameters=child), 0) for child in children
         ]
 
     assert find_copies(rate=1) == [True, True]
@@ -41,5 +41,5 @@ def test_turn_and_its_inverse_make_no_later_delta_a_copy(residual_share):
         deltas = generator.standard_normal((12, PARAMETER_COUNT), np.float32)
         deltas[-2] = residual_share * deltas[-2] - deltas[-3]
         *ancestors, child = np.cumsum(deltas, axis=0)
-        assert not detector.is_copy(ancestors, SimpleNamespace(parameters=child), 1)
-        assert detector.is_copy(ancestors, SimpleNamespace(parameters=ancestors[-2]), 1)
+        assert not detector.is_copy(ancestors, SimpleNamespace(parameters=child), 0)
+        assert detector.is_copy(ancestors, SimpleNamespace(parameters=ancestors[-2]), 0)

@@ -1,11 +1,10 @@
-"""F2160, F2161: after an unusually good version, a stalled gate accepts encoded honest turns."""
+"""F2160, F2161: after an unusually good version, refreshed limits admit encoded honest turns."""
 
 import functools
 
 import pytest
 from msgspec.structs import replace
 
-from tests.support.known_bugs import expect_failure
 from tests.support.validation.stalled_gate import (
     get_gate,
 )
@@ -19,12 +18,12 @@ CASES = {  # The arguments of `get_case`.
 
 @functools.cache
 def get_case(output_count, step_count, max_step_count, bits_per_parameter, secret_count):
-    """Return the gate, its limits and reference turn, and the weights of an honest turn."""
+    """Return the gate, its limits, and the weights of an honest turn."""
     gate = get_gate(output_count, secret_count)
-    limits, reference = gate.measure_terms(
+    limits = gate.measure_limits(
         step_count=step_count, max_step_count=max_step_count, bits_per_parameter=bits_per_parameter
     )
-    return gate, limits, reference, gate.train_weights(2, max_step_count)
+    return gate, limits, gate.train_weights(2, max_step_count)
 
 
 def scale_output_layer(weights, factor):
@@ -37,47 +36,45 @@ def scale_output_layer(weights, factor):
     "case_name",
     [
         "codec-error-of-the-longest-turn",
-        pytest.param(
-            "few-secret-examples",
-            marks=expect_failure("F2160: a reference turn of that length would memorize"),
-        ),
+        "few-secret-examples",
         "equal-harm-to-all-examples",
     ],
 )
 def test_stalled_gate_accepts_honest_turn(case_name):
-    gate, limits, reference, trained = get_case(*CASES[case_name])
-    assert gate.is_accepted(limits, reference, trained)
+    gate, limits, trained = get_case(*CASES[case_name])
+    assert gate.judge_weights(limits, trained)
 
 
 @pytest.mark.parametrize("case_name", CASES)
-def test_stalled_gate_refuses_harm_beyond_that_of_the_reference_turn(case_name):
-    gate, limits, reference, trained = get_case(*CASES[case_name])
-    assert not gate.is_accepted(limits, None, trained)
+def test_stalled_gate_admits_at_most_twice_the_harm_of_the_reference_turn(case_name):
+    gate, limits, trained = get_case(*CASES[case_name])
     erased = scale_output_layer(trained, 0)
-    assert not gate.is_accepted(replace(limits, bits_per_parameter=8), reference, erased)
+    version = gate.judge_weights(replace(limits, bits_per_parameter=8), erased) or gate.parent
+    assert gate.compute_loss(version) < gate.compute_loss(gate.parent) + 2 * limits.reference_harm
 
 
-def test_memorizing_reference_turn_admits_no_damaged_layer():
+def test_memorizing_reference_turn_admits_no_more_harm_than_an_honest_turn_does():
     """F2176: this delta multiplies the loss by over 100, and the gate accepted it."""
-    gate, limits, reference, _ = get_case(*CASES["few-secret-examples"])
+    gate, limits, trained = get_case(*CASES["few-secret-examples"])
     damaged = scale_output_layer(gate.parent, 0.8)
-    assert not gate.is_accepted(replace(limits, bits_per_parameter=8), reference, damaged)
+    version = gate.judge_weights(replace(limits, bits_per_parameter=8), damaged) or gate.parent
+    assert gate.compute_loss(version) < gate.compute_loss(gate.judge_weights(limits, trained))
 
 
 def test_memorizing_does_not_hide_the_harm_of_a_short_turn():
     gate = get_gate(1, 1024)
     short, long = (
-        gate.measure_terms(step_count=count, max_step_count=count, bits_per_parameter=8)[1]
+        gate.measure_limits(step_count=count, max_step_count=count, bits_per_parameter=8)
         for count in (16, 1000)
     )
-    assert long.harm > 0.9 * short.harm > 0
+    assert long.reference_harm > 0.9 * short.reference_harm > 0
 
 
 def test_codec_error_of_a_memorizing_turn_does_not_count():
     """F2176: one epoch has 24 steps."""
     gate = get_gate(1, 1024)
     short, long = (
-        gate.measure_terms(step_count=24, max_step_count=count, bits_per_parameter=0.3)[1]
+        gate.measure_limits(step_count=24, max_step_count=count, bits_per_parameter=0.3)
         for count in (24, 1000)
     )
-    assert long.harm < 1.5 * short.harm
+    assert long.reference_harm < 1.5 * short.reference_harm

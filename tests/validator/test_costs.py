@@ -3,7 +3,8 @@
 import pytest
 import torch
 
-from mirelay.validation.secret_checks import SecretChecker
+from mirelay.operator.rehearsals import offline_chain
+from mirelay.validation import gate
 from tests.support.known_bugs import expect_failure
 from tests.support.validation.honest_turns import NoisyDataset
 from tests.validation.growing_chain import PRECONDITIONED_FIELDS, GrowingChain
@@ -40,17 +41,16 @@ def test_passes_per_version_fit_the_cpu_budget():
     assert pass_count / (chain.head_version - first_version) <= MAX_PASSES_PER_VERSION
 
 
-@expect_failure("F1787: the chain waits while a doubtful gate evaluates its largest sample twice")
 def test_gate_of_an_honest_turn_fits_the_interval_at_full_size(monkeypatch):
-    def count_passes(checker, *arguments):
+    def count_passes(*arguments, **options):
         chain.runner.task.pass_count = 0
-        finding = check_child(checker, *arguments)
+        finding = judge_child(*arguments, **options)
         pass_counts.append(chain.runner.task.pass_count)
         return finding
 
     chain = GrowingChain(0, task_type=CountingTask, dataset_type=NoisyDataset)
-    check_child, pass_counts = SecretChecker.check_child, []
-    monkeypatch.setattr(SecretChecker, "check_child", count_passes)
+    judge_child, pass_counts = gate.judge_child, []
+    monkeypatch.setattr(offline_chain, "judge_child", count_passes)
     for _ in range(48):
         chain.run_honest_turn()
     assert max(pass_counts) <= MAX_PASSES_PER_GATE

@@ -10,11 +10,12 @@ from msgspec.structs import replace
 from mirelay.operator.genesis.staging import stage_inputs
 from mirelay.protocol.commands import OpenChallenge
 from mirelay.tasks.pretrained.prefix_cache import PrefixCache
+from mirelay.validation import gate
 from mirelay.validation.findings import Finding, ReasonCode
-from mirelay.validation.secret_checks import SecretChecker
 from tests.contributor.network import BALANCE, run_network
 from tests.contributor.scripted import ScriptedOptions
 from tests.support.end_to_end.frozen_blobs import damage_frozen_files
+from tests.support.gates import script_gate
 from tests.support.operator.pretrained_network import OPTIONS, write_examples
 from tests.tasks.backbone_models import save_model
 
@@ -24,7 +25,7 @@ pytestmark = pytest.mark.slow
 @pytest.fixture
 async def network(tmp_path, monkeypatch):
     """Its first turn is audited, and its window is open."""
-    monkeypatch.setattr(SecretChecker, "check_child", lambda *_: None)
+    script_gate(monkeypatch)
 
     def use_frozen_layers(specification):
         specification = replace(
@@ -59,7 +60,7 @@ async def test_silent_damage_forfeits_nothing_and_leaves_no_cache(network, monke
     directory, damage_results = network.validator_config.data_directory, []
     (marker_path := directory / "prefix-cache" / "marker").touch()
 
-    def find_harm_if_damaged(checker, limits, parent, *_, **__):
+    def find_harm_if_damaged(runner, secret_data, limits, parent, *_, **__):
         if not damage_results:
             damage_frozen_files(directory, keeps_stamp=True)
         damage_results.append(
@@ -67,7 +68,7 @@ async def test_silent_damage_forfeits_nothing_and_leaves_no_cache(network, monke
         )
         return Finding(ReasonCode.HARM) if damage_results[-1] else None
 
-    monkeypatch.setattr(SecretChecker, "find_severe_harm", find_harm_if_damaged)
+    monkeypatch.setattr(gate, "find_severe_harm", find_harm_if_damaged)
     turn = await challenge_first_turn(network)
     assert (turn.settlement, turn.dismissed_challenge_count) == (None, 1)
     assert damage_results[0]
@@ -75,24 +76,24 @@ async def test_silent_damage_forfeits_nothing_and_leaves_no_cache(network, monke
 
 
 async def test_challenge_reads_no_stored_outputs(network, monkeypatch):
-    find_severe_harm, read_entry = SecretChecker.find_severe_harm, PrefixCache._read_entry
-    thread_state, paths, checkers = threading.local(), set(), []
+    find_severe_harm, read_entry = gate.find_severe_harm, PrefixCache._read_entry
+    thread_state, paths, runners = threading.local(), set(), []
 
     def record_path(cache, *arguments):
         if getattr(thread_state, "is_challenge", False):
             paths.add(cache.shared_path)
         return read_entry(cache, *arguments)
 
-    def mark_challenge(checker, *arguments, **options):
+    def mark_challenge(runner, *arguments, **options):
         thread_state.is_challenge = True
-        checkers.append(checker)
+        runners.append(runner)
         try:
-            return find_severe_harm(checker, *arguments, **options)
+            return find_severe_harm(runner, *arguments, **options)
         finally:
             thread_state.is_challenge = False
 
     monkeypatch.setattr(PrefixCache, "_read_entry", record_path)
-    monkeypatch.setattr(SecretChecker, "find_severe_harm", mark_challenge)
+    monkeypatch.setattr(gate, "find_severe_harm", mark_challenge)
     assert (await challenge_first_turn(network)).dismissed_challenge_count == 1
     assert paths == {None}
-    assert checkers[0]._runner.task.prefix_cache.shared_path is not None
+    assert runners[0].task.prefix_cache.shared_path is not None

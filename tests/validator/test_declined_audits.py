@@ -6,10 +6,10 @@ from mirelay.operator.monitoring.health import fetch_network_health
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ValidatorConfig
-from mirelay.validation.secret_checks import SecretChecker
 from mirelay.validator.delta_recorder import DeltaRecorder
 from mirelay.validator.process import run_validator
 from tests.contributor.network import BALANCE, run_in_background, run_network
+from tests.support.gates import script_gate
 from tests.support.waiting import wait_until
 
 
@@ -27,7 +27,7 @@ async def test_audit_goes_to_a_validator_with_all_deltas_if_one_exists(
         return await read_version(recorder, history, metric, version, replay)
 
     monkeypatch.setattr(DeltaRecorder, "_read_version", skip_first_version)
-    monkeypatch.setattr(SecretChecker, "check_child", lambda *_: None)
+    script_gate(monkeypatch)
     async with run_network(tmp_path, validator_count=2) as network:
         config = load_config(network._layout.get_config_path(Role.VALIDATOR, 1), ValidatorConfig)
         async with run_in_background(run_validator(config)):

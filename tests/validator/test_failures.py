@@ -11,7 +11,7 @@ import pytest
 
 from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.records import Outcome
-from mirelay.validation.secret_checks import SecretChecker
+from mirelay.validation import gate
 from mirelay.validator import audits, health
 from mirelay.validator.secret_data import load_secret_data
 from mirelay.validator.segments import SegmentPrefetcher
@@ -61,9 +61,11 @@ def break_task(patch, _):
 
 
 def block_gate(patch, is_repaired):
-    check_child = SecretChecker.check_child
+    judge_child = gate.judge_child
     patch.setattr(
-        SecretChecker, "check_child", lambda *items: is_repaired.wait() and check_child(*items)
+        gate,
+        "judge_child",
+        lambda *items, **options: is_repaired.wait() and judge_child(*items, **options),
     )
     return "gate-1 has made no progress"
 
@@ -103,14 +105,14 @@ async def test_validator_resumes_without_space_for_a_snapshot(
 
 
 async def test_error_on_one_submission_is_no_finding(tmp_path, monkeypatch, caplog):
-    check_child, errors = SecretChecker.check_child, [RuntimeError("singular matrix")]
+    judge_child, errors = gate.judge_child, [RuntimeError("singular matrix")]
 
-    def fail_once(*arguments):
+    def fail_once(*arguments, **options):
         if errors:
             raise errors.pop()
-        return check_child(*arguments)
+        return judge_child(*arguments, **options)
 
-    monkeypatch.setattr(SecretChecker, "check_child", fail_once)
+    monkeypatch.setattr(gate, "judge_child", fail_once)
     async with run_network(tmp_path) as network:
         await network.contribute(await network.create_account())
         assert (await network.wait_for_turn(1)).settlement.outcome is Outcome.PAID

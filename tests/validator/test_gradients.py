@@ -1,14 +1,9 @@
 from unittest.mock import AsyncMock, Mock
 
-import pytest
-
 from mirelay.validator.gradients import GradientCache
 
 
-@pytest.mark.parametrize(
-    ("is_gating", "expected_versions"), [(True, [40, 48, 56, 64]), (False, [40])]
-)
-async def test_only_the_gating_validator_refreshes(monkeypatch, is_gating, expected_versions):
+async def test_gradient_is_refreshed_at_growing_intervals(monkeypatch):
     versions, gradient = [], Mock(example_count=1024)
 
     async def list_lineage(version, count):
@@ -20,9 +15,8 @@ async def test_only_the_gating_validator_refreshes(monkeypatch, is_gating, expec
     )
     worker = Mock(secret_data=range(1024), run_function=AsyncMock(side_effect=lambda item: item()))
     cache = GradientCache(AsyncMock(list_lineage=list_lineage), AsyncMock(return_value=0))
-    for version in range(40, 65):
-        await cache.prepare_gates(worker, version, is_gating)
-    assert versions == expected_versions
-    last_version = expected_versions[-1]
-    assert await cache.find_gradient(worker, last_version + 23) is gradient
-    assert await cache.find_gradient(worker, last_version + 24) is None
+    for version in range(100):
+        await cache.refresh_gradient(worker, version)
+    assert versions == [0, 2, 4, 8, 16, 24, 32, 40, 48, 56, 64, 72, 81, 91]
+    assert await cache.find_gradient(worker, 91 + 32) is gradient
+    assert await cache.find_gradient(worker, 91 + 33) is None

@@ -15,10 +15,10 @@ from mirelay.ledger import lineage
 from mirelay.ledger.rules import archives
 from mirelay.operator.stores import archiving
 from mirelay.replica.blobs import checkpoint_manager, collector
-from mirelay.validation.secret_checks import SecretChecker
 from mirelay.validator import connection
 from mirelay.validator.delta_recorder import DeltaRecorder
 from tests.contributor.network import BALANCE, run_network
+from tests.support.gates import script_gate
 from tests.support.object_stores import list_copies, serve_archive
 from tests.support.waiting import wait_until
 
@@ -34,7 +34,7 @@ async def run_archived_network(tmp_path, monkeypatch):
     monkeypatch.setattr(collector, "_COLLECTION_INTERVAL_S", 0.5)
     monkeypatch.setattr(checkpoint_manager, "_CHECK_INTERVAL_S", 0.1)
     monkeypatch.setattr(connection, "NetworkClient", functools.partial(NetworkClient, timeout_s=3))
-    monkeypatch.setattr(SecretChecker, "check_child", lambda *_: None)
+    script_gate(monkeypatch)
     async with (
         run_network(tmp_path, has_validator=False) as network,
         serve_archive(tmp_path / "store", monkeypatch) as stores,

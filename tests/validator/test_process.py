@@ -12,8 +12,8 @@ from mirelay.protocol.commands import OpenChallenge, ReportGate
 from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.events import ChallengeClosed
 from mirelay.protocol.records import Outcome
+from mirelay.validation import gate
 from mirelay.validation.findings import Finding, ReasonCode
-from mirelay.validation.secret_checks import SecretChecker
 from mirelay.validator.process import run_validator
 from mirelay.validator.segments import SegmentPrefetcher
 from tests.contributor.network import BALANCE, run_network, write_dataset
@@ -90,7 +90,7 @@ async def test_challenge_is_upheld_only_for_harm_and_the_gate_continues(tmp_path
         )
         findings = iter([harm := Finding(ReasonCode.HARM), None])
         with monkeypatch.context() as patch:
-            patch.setattr(SecretChecker, "find_severe_harm", lambda *_, **__: next(findings, harm))
+            patch.setattr(gate, "find_severe_harm", lambda *_, **__: next(findings, harm))
             assert (await challenge_turn("")).is_upheld is None
             dismissed = await challenge_turn("trigger")
             assert (dismissed.is_upheld, "evidence is invalid" in dismissed.explanation) == (

@@ -1,26 +1,28 @@
 """Refusals, with a real replica, validator and contributor."""
 
+import numpy as np
 import pytest
 
 from mirelay.protocol.records import Outcome
+from mirelay.validation import gate
 from mirelay.validation.findings import Finding, ReasonCode
-from mirelay.validation.secret_checks import SecretChecker
+from mirelay.validation.public_checks import interpolate_weights
+from mirelay.validation.secret_sample import SecretSample
 from mirelay.validator.gradients import GradientCache
 from tests.contributor.network import BALANCE, run_network
+from tests.support.gates import script_gate
 from tests.support.validator.copy_flows import fetch_delta, submit_delta
 
 pytestmark = pytest.mark.slow
 
 
-@pytest.mark.parametrize("is_near_limit", [False, True])
-async def test_refusal_is_free_and_publishes_no_value(tmp_path, monkeypatch, is_near_limit):
-    finding = Finding(ReasonCode.HARM, 0.2, 0.1, is_near_limit=is_near_limit)
-    monkeypatch.setattr(SecretChecker, "check_child", lambda *_: finding)
+async def test_refusal_is_free_and_publishes_no_value(tmp_path, monkeypatch):
+    finding = Finding(ReasonCode.HARM, 0.2, 0.1)
+    script_gate(monkeypatch, lambda **_: finding)
     async with run_network(tmp_path) as network:
         await network.contribute(await network.create_account())
         turn = await network.wait_for_turn(1)
     assert (turn.settlement.outcome, turn.settlement.refunded) == (Outcome.ABANDONED, turn.deposit)
-    assert turn.is_inconclusive is is_near_limit
     assert not {"value", "limit"} & turn.refusal.finding.values.keys()
 
 
@@ -43,13 +45,33 @@ async def test_new_validator_refuses_a_delta_with_a_negative_slope_before_it_has
 
 
 async def test_refusals_are_counted_for_each_parent(tmp_path, monkeypatch):
-    def check_child(checker, limits, gradient, parent, child, delta, refusal_count, ancestors, _):
-        calls.append((refusal_count, len(ancestors)))
+    def find_finding(refusal_count, is_copy):
+        calls.append(refusal_count)
         return Finding(ReasonCode.NO_BENEFIT) if refusal_count < 2 else None
 
     calls = []
-    monkeypatch.setattr(SecretChecker, "check_child", check_child)
+    script_gate(monkeypatch, find_finding)
     async with run_network(tmp_path) as network:
         for name in "abcd":
             await network.contribute(await network.create_account(name))
-    assert list(dict.fromkeys(calls)) == [(0, 1), (1, 1), (2, 1), (0, 2)]
+    assert calls == [0, 1, 2, 0]
+
+
+async def test_scaled_turn_is_audited_and_continued(tmp_path, monkeypatch):
+    """The norm is 1.6 times the cap, which 0.5.0 rejected."""
+
+    def exceed_cap(trainer):
+        parent, child = trainer.base.weights, trainer.get_trained_weights()
+        share = 1.6 * trainer.limits.max_norm / trainer.metric.compute_delta_norm(parent, child)
+        return interpolate_weights(parent, child, share)
+
+    monkeypatch.setattr(gate, "_measure_slope", lambda *_: 0.0)
+    monkeypatch.setattr(SecretSample, "measure_harms", lambda *_: np.zeros(32))
+    async with run_network(tmp_path, centibits_per_parameter=800) as network:
+        options = network.create_options(create_weights=exceed_cap, is_self_check_enabled=False)
+        await network.contribute(await network.create_account("a"), options)
+        await network.contribute(await network.create_account("b"))
+        scaled, following = [await network.wait_for_turn(turn_id) for turn_id in (1, 2)]
+    assert (scaled.scale_percent, scaled.settlement.forfeited) == (50, 0)
+    assert scaled.audit is not None
+    assert following.parent_hash == scaled.version_hash != scaled.submission.weights_hash

@@ -17,8 +17,8 @@ from mirelay.simulation.strategies.backdoor import create_trigger, train_with_ba
 from mirelay.simulation.strategies.strategy import StrategyContext
 from mirelay.tasks.compute import backend_selection
 from mirelay.tasks.compute.backend import Backend
+from mirelay.validation import gate
 from mirelay.validation.findings import Finding, ReasonCode
-from mirelay.validation.secret_checks import SecretChecker
 from mirelay.validator.process import run_validator
 from mirelay.validator.secret_data import get_rotated_path
 from mirelay.validator.usage import load_usage
@@ -31,6 +31,7 @@ from tests.contributor.network import (
 )
 from tests.contributor.scripted import HeldTraining
 from tests.support.commands import run_mirelay_process
+from tests.support.gates import script_gate
 from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.slow
@@ -44,14 +45,14 @@ async def wait_for_log(caplog, text, count=1):
 
 @pytest.fixture
 def gate_inputs(monkeypatch):
-    """The checker, the limits, the parent and the child of each gate."""
-    inputs, check_child = [], SecretChecker.check_child
+    """The secret data, the limits, the parent and the child of each gate."""
+    inputs, judge_child = [], gate.judge_child
 
-    def record_inputs(checker, limits, gradient, parent, child, *others):
-        inputs.append((checker, limits, parent, child))
-        return check_child(checker, limits, gradient, parent, child, *others)
+    def record_inputs(limits, sample, child, *others, **options):
+        inputs.append((sample._dataset, limits, sample.parent, child))
+        return judge_child(limits, sample, child, *others, **options)
 
-    monkeypatch.setattr(SecretChecker, "check_child", record_inputs)
+    monkeypatch.setattr(gate, "judge_child", record_inputs)
     return inputs
 
 
@@ -131,22 +132,21 @@ async def test_validator_takes_no_jobs_until_it_has_the_rotated_secret(
         rotation = await rotate_secret_data(tmp_path / "network", new_data)
         assert rotation.copied_paths == (str(path),)
         (turn,) = await network.contribute(state)
-        used_hash = gate_inputs[0][0]._dataset.compute_fingerprint()
+        used_hash = gate_inputs[0][0].compute_fingerprint()
         assert (turn.version, used_hash) == (1, rotation.secret_data_hash)
         with pytest.raises(ConfigError, match="has 100 examples"):
             await rotate_secret_data(tmp_path / "network", write_dataset(new_data, 78, 100))
 
 
-async def test_wrong_refusal_names_its_class_and_forfeits_nothing(tmp_path, monkeypatch):
-    finding = Finding(ReasonCode.GROUP_HARM, group=3)
-    monkeypatch.setattr(SecretChecker, "check_child", lambda *_: finding)
+async def test_wrong_refusal_forfeits_nothing(tmp_path, monkeypatch):
+    finding = Finding(ReasonCode.HARM)
+    script_gate(monkeypatch, lambda **_: finding)
     async with run_network(tmp_path, validator_count=2) as network:
         path = NetworkLayout(tmp_path / "network").get_config_path(Role.VALIDATOR, 1)
         async with run_in_background(run_validator(load_config(path, ValidatorConfig))):
             await network.contribute(await network.create_account())
             turn = await network.wait_for_turn(1)
     assert (turn.settlement.outcome, turn.settlement.forfeited) == (Outcome.ABANDONED, 0)
-    assert isinstance(turn.refusal.finding.values["class_name"], str)
 
 
 async def test_restarted_validator_detects_copies(tmp_path, gate_inputs):

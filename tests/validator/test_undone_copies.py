@@ -8,14 +8,14 @@ import torch
 
 from mirelay.tasks.metric.factor import create_diagonal_factor
 from mirelay.tasks.metric.metric import Metric, TensorMetric
-from mirelay.validation.reference_turns import ReferenceTurn
+from mirelay.validation.public_limits import GateLimits
 from mirelay.validator.copies import CopySources
 from tests.support.validator import audits as shared_audits
 
 chain = shared_audits.chain
 
 
-async def is_refused(chain, delta, *, is_author=False, refusal_count=0, train_reference=None):
+async def is_refused(chain, delta, *, is_author=False, reference_cosine=0.0):
     """Ask a validator that has just started."""
     author_id = chain.state.turns[1].account_id
     turn = SimpleNamespace(
@@ -23,12 +23,10 @@ async def is_refused(chain, delta, *, is_author=False, refusal_count=0, train_re
         account_id=author_id if is_author else "other",
     )
     sources = CopySources(chain, chain, chain, chain.create_recorder())
-
-    def get_reference():
-        reference_delta = (train_reference or chain.draw_delta)()
-        return None if reference_delta is None else ReferenceTurn(reference_delta, 0)
-
-    return await sources.is_undone_copy(turn, chain.metric, delta, refusal_count, get_reference)
+    min_limits = GateLimits.min_copy_cosines.fget(
+        SimpleNamespace(sibling_cosines=[reference_cosine] * 2)
+    )
+    return await sources.is_undone_copy(turn, chain.metric, delta, min_limits)
 
 
 @pytest.mark.slow
@@ -71,21 +69,10 @@ async def test_honest_sibling_of_an_undone_turn_is_accepted(chain, gradient_scal
     chain.append_versions(8)
     chain.append_delta(delta := train_delta())
     chain.revert_version(9)
-    assert not await is_refused(chain, train_delta(), train_reference=train_delta)
-    assert await is_refused(chain, delta + 0.2 * chain.draw_delta(), train_reference=train_delta)
-    assert await is_refused(chain, train_delta(), train_reference=lambda: None)
-
-
-@pytest.mark.parametrize(
-    ("refusal_count", "expected"), [(10, [True, True]), (11, [False, True]), (64, [False, False])]
-)
-async def test_no_undone_delta_stops_the_chain_for_good(chain, refusal_count, expected):
-    *_, delta = chain.append_versions(8)
-    chain.revert_version(8)
-    deltas = delta + chain.draw_delta(), delta
-    assert [
-        await is_refused(chain, item, refusal_count=refusal_count) for item in deltas
-    ] == expected
+    cosine = float(np.corrcoef(train_delta(), train_delta())[0, 1])
+    assert not await is_refused(chain, train_delta(), reference_cosine=cosine)
+    assert await is_refused(chain, delta + 0.2 * chain.draw_delta(), reference_cosine=cosine)
+    assert await is_refused(chain, train_delta())
 
 
 async def test_padding_in_flat_directions_hides_no_copy(chain):

@@ -10,10 +10,9 @@ from mirelay.protocol.records import Outcome
 from mirelay.simulation.strategies import backdoor
 from mirelay.tasks.metric.metric import Metric
 from mirelay.tasks.trigger import Trigger
-from mirelay.validation import reference_turns
+from mirelay.validation import gate
 from mirelay.validation.evidence import measure_attack, select_evidence_indices
 from mirelay.validation.findings import Finding, ReasonCode
-from mirelay.validation.secret_checks import SecretChecker
 from mirelay.validator import evidence, gates, terms
 from mirelay.validator.worker import Worker
 from tests.contributor.network import BALANCE, run_network
@@ -39,28 +38,17 @@ def raise_error(*_, **__):
 @pytest.mark.parametrize("step", [1, -1])
 async def test_non_finite_loss_in_either_test_costs_nobody(tmp_path, monkeypatch, code, step):
     findings = map(Finding, [ReasonCode.NON_FINITE_LOSS, code][::step])
-    monkeypatch.setattr(SecretChecker, "find_severe_harm", lambda *_, **__: next(findings))
+    monkeypatch.setattr(gate, "find_severe_harm", lambda *_, **__: next(findings))
     async with run_network(tmp_path, window_ms=600_000) as network:
         turn, lost_amount = await run_challenge(network, "")
     assert (turn.settlement, lost_amount) == (None, 0)
 
 
-@pytest.mark.parametrize("failure", [None, "early", "late"])
-async def test_forfeit_needs_a_complete_reference_turn(tmp_path, monkeypatch, failure):
-    """F2230."""
-    finding = Finding(ReasonCode.HARM)
-    monkeypatch.setattr(SecretChecker, "find_severe_harm", lambda *_, **__: finding)
-    if failure == "early":
-        monkeypatch.setattr(reference_turns, "run_recipe_step", raise_error)
-    elif failure == "late":
-        reference = reference_turns.ReferenceTurn(None, 0.0, is_complete=False)
-        monkeypatch.setattr(terms, "train_reference_turn", lambda *_, **__: reference)
+async def test_confirmed_harm_forfeits(tmp_path, monkeypatch):
+    monkeypatch.setattr(gate, "find_severe_harm", lambda *_, **__: Finding(ReasonCode.HARM))
     async with run_network(tmp_path, window_ms=600_000) as network:
-        turn, lost_amount = await run_challenge(network, "")
-    if failure:
-        assert (turn.settlement, lost_amount) == (None, 0)
-    else:
-        assert turn.settlement.forfeited > 0
+        turn, _ = await run_challenge(network, "")
+    assert turn.settlement.forfeited > 0
 
 
 async def test_evidence_on_which_the_task_raises_returns_the_bond(tmp_path, monkeypatch):
@@ -145,14 +133,14 @@ async def test_damaged_metric_in_the_validator_forfeits_nothing(tmp_path, monkey
 
 
 async def test_challenge_on_a_damaged_child_forfeits_nothing(tmp_path, monkeypatch):
-    find_severe_harm, calls = SecretChecker.find_severe_harm, itertools.count()
+    find_severe_harm, calls = gate.find_severe_harm, itertools.count()
 
-    def judge_damaged_child(checker, limits, parent, child, delta, **options):
+    def judge_damaged_child(runner, secret_data, limits, parent, child, **options):
         if next(calls) == 0:
             child.parameters[:] *= -10
-        return find_severe_harm(checker, limits, parent, child, delta, **options)
+        return find_severe_harm(runner, secret_data, limits, parent, child, **options)
 
-    monkeypatch.setattr(SecretChecker, "find_severe_harm", judge_damaged_child)
+    monkeypatch.setattr(gate, "find_severe_harm", judge_damaged_child)
     async with run_network(tmp_path, window_ms=600_000) as network:
         turn, _ = await run_challenge(network, "")
     assert (turn.settlement, turn.dismissed_challenge_count) == (None, 1)

@@ -1,5 +1,5 @@
 from concurrent.futures import CancelledError, ThreadPoolExecutor
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import pytest
@@ -8,6 +8,7 @@ from mirelay.tasks.compute.backend import REFERENCE_BACKEND, Backend
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
 from mirelay.validation.secret_gradient import compute_secret_gradient
+from mirelay.validator.gates import GateRunner
 from mirelay.validator.worker import PausableRunner, Worker
 from tests.contributor.network import write_dataset
 
@@ -43,9 +44,10 @@ async def test_losses_of_two_backends_are_never_compared(tmp_path, monkeypatch):
         worker = Worker(Mock(secret_data=path, thread_count=0), None, executor)
         await worker.load_secret(task.load_dataset(path).compute_fingerprint())
     head, forward_counts = worker.runner.create_initial_weights(0), []
+    reader = Mock(get_weights=AsyncMock(return_value=("hash", head)))
+    gates, worker._executor = GateRunner(None, worker, reader, *[None] * 4), ThreadPoolExecutor(1)
     for norm in (4, 2, 1e-4):
-        worker.select_backend(head, Mock(euclidean_norm=norm))
-        worker.checker.prepare_parent(head)
+        await gates._prepare_sample(0, "hash", Mock(euclidean_norm=norm, sample_size=64))
         forward_counts.append(worker.runner.forward_count)
     assert forward_counts == [64, 64, 128]
     assert selected_norms == [4, 1e-4]  # A gate would wait for a selection.

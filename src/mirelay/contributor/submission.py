@@ -17,7 +17,7 @@ from mirelay.weights.segment import SegmentError, encode_turn
 
 WRONG_LABELS_WARNING = (
     "Many labels look wrong: training made the model less certain. Check that each example has "
-    "the right class, or validators will probably refuse the turn, which costs nothing."
+    "the right class, or the turn will probably earn nothing."
 )
 
 _CHECKSUM_BYTES = 32

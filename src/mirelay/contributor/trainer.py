@@ -63,9 +63,8 @@ from mirelay.validation.public_checks import (
     compute_buffer_changes,
     compute_clip_factor,
     has_low_confidence,
-    measure_delta,
 )
-from mirelay.validation.public_limits import GateLimits, adapt_limits, derive_client_limits
+from mirelay.validation.public_limits import GateLimits, adapt_limits
 from mirelay.validation.turn_settings import load_turn_settings
 from mirelay.weights.model_weights import Weights
 from mirelay.weights.segment import (
@@ -89,7 +88,6 @@ class Trainer:
     recipe: RecipeSettings
     limits: GateLimits
     has_doubtful_labels = False  # According to the latest `check_result`.
-    uses_client_limits = True  # With False, a delta may reach the gate's `max_norm`.
     # These exist from `start_session` to `discard_turn`.
     session: TrainingSession
     base: HeldVersion  # On which the session started or was last rebased.
@@ -263,7 +261,6 @@ class Trainer:
         )
         if self.recipe.epsilon is not None:  # The seeded order depends on every example.
             self.indices = np.random.default_rng().permutation(self.indices)
-        self._rules_version = terms.rules_version
         self._bits_per_parameter = terms.parameters.bits_per_parameter
         step_count = min(self.limits.max_step_count, self.recipe.count_max_steps(len(self.indices)))
         # Privacy comes first. The self-check shrinks a delta that exceeds the calibrated limits.
@@ -328,22 +325,18 @@ class Trainer:
     def check_result(self, result: EncodedTurn) -> EncodedTurn:
         """Return `result`, or a smaller delta, which no public check of the gate can reject."""
         limits = adapt_limits(self.limits, self.recipe, self.base.version)
-        # Validators of 0.4.0 answer smaller deltas with too high a rate.
-        if self.uses_client_limits and self._rules_version >= 5:
-            limits = derive_client_limits(limits, self.recipe)
         parent = self.base.weights
-        delta = measure_delta(self.metric, parent, self._child)
-        factor = compute_clip_factor(limits, delta.norm)
+        norm = self.metric.compute_delta_norm(parent, self._child)
+        factor = compute_clip_factor(limits, norm)
         if factor < 1 or any(
             change > limits.get_buffer_limit(name)
             for name, change in compute_buffer_changes(parent, self._child).items()
         ):
             _logger.info("The result is clipped, and its delta multiplied by %.3g.", factor)
             result = self._clip_result(result, limits, factor)
-            delta = delta._replace(norm=factor * delta.norm)
-        if finding := check_public_limits(limits, parent, self._child, delta):
+        if finding := check_public_limits(limits, parent, self._child, factor * norm):
             raise SelfCheckError(explain_finding(finding))
-        self.has_doubtful_labels = has_low_confidence(limits, parent, delta)
+        self.has_doubtful_labels = has_low_confidence(limits, parent, self._child, factor * norm)
         if self.has_doubtful_labels:
             _logger.warning(WRONG_LABELS_WARNING)
         return result

@@ -99,7 +99,7 @@ class _Trial:
         return min(self._chain.limits.step_count, self._fresh_step_count)
 
     def check_gated_turns(self, step_count: int) -> None:
-        """As in a network, each refusal widens the limits of the next turn on that parent."""
+        """As in a network, repeated failures on one parent refresh the limits."""
         failures: list[TurnResult] = []
         while (result := self._run_turn(step_count)).reason:
             failures.append(result)

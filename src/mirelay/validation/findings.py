@@ -19,12 +19,12 @@ class ReasonCode(enum.StrEnum):
     LOW_CONFIDENCE = "low_confidence"
     NON_FINITE_LOSS = "non_finite_loss"
     HARM = "harm"
-    GROUP_HARM = "group_harm"
     NO_BENEFIT = "no_benefit"
 
 
-EXCESS_REASON_CODES = frozenset({ReasonCode.NORM_TOO_LARGE, ReasonCode.BUFFER_CHANGE})
-_EXACT_REASON_CODES = EXCESS_REASON_CODES | {
+_EXACT_REASON_CODES = {
+    ReasonCode.NORM_TOO_LARGE,
+    ReasonCode.BUFFER_CHANGE,
     ReasonCode.INVALID_STRUCTURE,
     ReasonCode.NON_FINITE,
     ReasonCode.NORM_TOO_SMALL,
@@ -39,8 +39,6 @@ class Finding:
     value: float = 0.0
     limit: float = 0.0
     tensor_name: str | None = None
-    group: int | None = None
-    is_near_limit: bool = False  # Some honest turns also get this finding.
 
     def __post_init__(self) -> None:
         for name in ("value", "limit"):

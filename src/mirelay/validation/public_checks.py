@@ -18,6 +18,7 @@ from mirelay.weights.model_weights import Array, FloatArray, Weights
 # A validator's. The client has none, so that another processor's rounding cannot cause a forfeit.
 ROUNDING_TOLERANCE = 0.01
 
+_MAX_SCALED_EXCESS = 4  # The gate's smallest scale brings such a delta within `max_norm`.
 # The small delta of a single class has an erratic confidence.
 _SMALL_NORM_RATIO, _SMALL_PRECONDITIONED_NORM_RATIO = 0.15, 0.5
 _CODEC_MARGIN = 0.95  # Encoding the result again changes its norm by a few percent.
@@ -36,45 +37,41 @@ def measure_delta(metric: Metric, parent: Weights, child: Weights) -> Delta:
 
 
 def check_public_limits(
-    limits: GateLimits, parent: Weights, child: Weights, delta: Delta, tolerance: float = 0.0
+    limits: GateLimits, parent: Weights, child: Weights, norm: float, tolerance: float = 0.0
 ) -> Finding | None:
-    """A value may pass its limit by the share `tolerance` of that limit."""
-    if not math.isfinite(delta.norm) and not np.isfinite(child.parameters).all():
+    """`norm` is that of the delta. A value may pass its limit by the share `tolerance` of it."""
+    if not math.isfinite(norm) and not np.isfinite(child.parameters).all():
         return Finding(ReasonCode.NON_FINITE)
     for spec in child.manifest.get_specs(TensorRole.BUFFER):
         if not np.isfinite(buffer := child.buffers[spec.name]).all():
             return Finding(ReasonCode.NON_FINITE, tensor_name=spec.name)
         if spec.is_non_negative and (buffer < 0).any():
             return Finding(ReasonCode.INVALID_STRUCTURE, tensor_name=spec.name)
-    if delta.norm < (1 - tolerance) * limits.min_norm:
-        return Finding(ReasonCode.NORM_TOO_SMALL, delta.norm, limits.min_norm)
-    if not delta.norm <= (1 + tolerance) * limits.max_norm:
-        return Finding(ReasonCode.NORM_TOO_LARGE, delta.norm, limits.max_norm)
+    if norm < (1 - tolerance) * limits.min_norm:
+        return Finding(ReasonCode.NORM_TOO_SMALL, norm, limits.min_norm)
+    if not norm <= (1 + tolerance) * (max_norm := _MAX_SCALED_EXCESS * limits.max_norm):
+        return Finding(ReasonCode.NORM_TOO_LARGE, norm, max_norm)
     for name, change in compute_buffer_changes(parent, child).items():
         if change > (1 + tolerance) * (limit := limits.get_buffer_limit(name)):
             return Finding(ReasonCode.BUFFER_CHANGE, change, limit, name)
     return None
 
 
-def compute_confidence(output_layer: str, parent: Weights, delta: Delta) -> float:
+def compute_confidence(output_layer: str, parent: Weights, child: Weights) -> float:
     """Return the cosine of that tensor and its delta, in standard deviations of a random cosine."""
     span = parent.manifest.parameter_slices[output_layer]
-    values, change = (
-        parent.parameters[span].astype(np.float64),
-        delta.values[span].astype(np.float64),
-    )
+    values = parent.parameters[span].astype(np.float64)
+    change = child.parameters[span] - values
     deviation = math.sqrt((values @ values) * (change @ change) / values.size)
     return float(values @ change) / (deviation or 1)
 
 
-def has_low_confidence(
-    limits: GateLimits, parent: Weights, delta: Delta, factor: float = 1.0
-) -> bool:
-    """Wrong labels shrink a classifier's output layer. So can honest data, so this only refuses."""
+def has_low_confidence(limits: GateLimits, parent: Weights, child: Weights, norm: float) -> bool:
+    """Wrong labels shrink a classifier's output layer. So can honest data, so none forfeits."""
     min_ratio = _SMALL_NORM_RATIO if limits.error_factor > 1 else _SMALL_PRECONDITIONED_NORM_RATIO
-    if limits.output_layer is None or delta.norm < min_ratio * limits.reference_norm:
+    if limits.output_layer is None or norm < min_ratio * limits.reference_norm:
         return False
-    return compute_confidence(limits.output_layer, parent, delta) < factor * limits.min_confidence
+    return compute_confidence(limits.output_layer, parent, child) < limits.min_confidence
 
 
 def compute_buffer_changes(parent: Weights, child: Weights) -> dict[str, float]:

@@ -10,14 +10,16 @@ from mirelay.validation.calibration import CalibrationError
 
 DEFAULT_BITS_PER_PARAMETER = 2.25
 
+_COPY_TANGENT_RATIO = 2.5
+
 _Count = Annotated[int, msgspec.Meta(gt=0)]
 _Positive = Annotated[float, msgspec.Meta(gt=0)]
 
 
-class GateLimits(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+class GateLimits(msgspec.Struct, frozen=True, kw_only=True):
     """Derived from reference turns by `references.measure_limits`, and stored in the ledger."""
 
-    format_version: Literal[3] = 3
+    format_version: Literal[3, 4] = 4
     step_count: _Count
     """Steps of the operator's machine in one turn."""
     max_step_count: _Count
@@ -36,16 +38,31 @@ class GateLimits(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
     max_buffer_changes: dict[str, float]
     """By the name of a buffer, or by its last component. Any other buffer must not change."""
     error_factor: _Positive = 1.0
-    """Widens the standard errors of the secret tests."""
+    """Above 1 for long turns, whose slope and changes in loss vary more."""
     output_layer: str | None = None
     """The name of a classifier's last weight matrix."""
     min_confidence: float = 0.0
     slope_deviation: float = 0.0
     """Of the change in one example's loss by the reference delta. It is 0 in formats 1 and 2."""
+    reference_harm: float = 0.0
+    """The rise of the mean loss by the reference delta."""
+    sibling_cosines: tuple[float, float] = (0.0, 0.0)
+    """Of two reference deltas without a common example: Euclidean, and in the metric."""
+    sample_size: _Count = 64
+    """The number of secret examples that a gate evaluates."""
 
     @property
     def has_reference(self) -> bool:
         return self.slope_deviation > 0
+
+    @property
+    def min_copy_cosines(self) -> tuple[float, float]:
+        """Honest children of one parent share its gradient, so no smaller cosine shows a copy."""
+        angles = (math.acos(min(max(item, 0), 1)) for item in self.sibling_cosines)
+        first, second = (
+            math.cos(math.atan(math.tan(item) / _COPY_TANGENT_RATIO)) for item in angles
+        )
+        return first, second
 
     def get_buffer_limit(self, name: str) -> float:
         limits = self.max_buffer_changes
@@ -83,18 +100,8 @@ def adapt_limits(limits: GateLimits, recipe: RecipeSettings, parent_version: int
         max_norm=max(ratio, math.sqrt(ratio)) * limits.max_norm,
         euclidean_norm=ratio * limits.euclidean_norm,
         slope_deviation=ratio * limits.slope_deviation,
+        reference_harm=ratio * limits.reference_harm,
     )
-
-
-def derive_client_limits(limits: GateLimits, recipe: RecipeSettings) -> GateLimits:
-    """Lower `max_norm` to `reference_norm` under a steered rate. Validators do not enforce this.
-
-    At `max_norm` the gate requires a clearly positive slope, which an honest turn near a plateau
-    often lacks (journal/bugs/F1580-refusals-at-the-cap.md).
-    """
-    if not (recipe.is_preconditioned and recipe.epsilon is None and limits.has_reference):
-        return limits
-    return msgspec.structs.replace(limits, max_norm=min(limits.max_norm, limits.reference_norm))
 
 
 def encode_limits(limits: GateLimits) -> str:

@@ -31,32 +31,13 @@ def run_without_raising_examples(
     except Exception:  # A custom task can raise any type.
         indices = select_evaluation_indices(secret_data)
         for weights in versions:
-            indices = remove_raising_indices(runner, secret_data, weights, indices)
+            indices = _remove_raising_indices(runner, secret_data, weights, indices)
         if len(indices) == len(secret_data):
             raise
     return function(create_subset(secret_data, indices))
 
 
-def run_without_raising_indices(
-    runner: ModelRunner,
-    secret_data: Dataset,
-    weights: Weights,
-    indices: Indices,
-    function: Callable[[Indices], T],
-) -> T:
-    """Return `function(indices)`. After an error, omit those on which `weights` raise."""
-    try:
-        return function(indices)
-    except CancelledError:
-        raise
-    except Exception:  # A custom task can raise any type.
-        remaining = remove_raising_indices(runner, secret_data, weights, indices)
-        if len(remaining) == len(indices):
-            raise
-    return function(remaining)
-
-
-def remove_raising_indices(
+def _remove_raising_indices(
     runner: ModelRunner, secret_data: Dataset, weights: Weights, indices: Indices
 ) -> Indices:
     parts = evaluate_parts(partial(runner.compute_losses, weights, secret_data), indices)

@@ -25,8 +25,8 @@ class CopyDetector:
         sample: FloatArray = weights.parameters[self._coordinates]
         return sample
 
-    def is_copy(self, ancestors: Sequence[FloatArray], child: Weights, factor: float) -> bool:
-        """`ancestors` are samples, and end with the parent's. `factor` raises the limit.
+    def is_copy(self, ancestors: Sequence[FloatArray], child: Weights, min_limit: float) -> bool:
+        """`ancestors` are samples, and end with the parent's.
 
         Honest deltas of a small model resemble each other, so the limit follows their cosines.
         Those of much larger deltas do not count: at a lower rate, turns follow the same gradient.
@@ -40,7 +40,7 @@ class CopyDetector:
         baseline, limit = np.array(cosines[:-1])[is_comparable], _MAX_LIMIT
         if len(baseline) >= _MIN_COSINE_COUNT:
             limit = max(_MEDIAN_FACTOR * float(np.median(baseline)), _MIN_LIMIT)
-        return cosines[-1] > min(factor * limit, _MAX_LIMIT)
+        return cosines[-1] > max(min(limit, _MAX_LIMIT), min_limit)
 
 
 def _compute_max_cosine(products: Array) -> float:

@@ -19,7 +19,6 @@ from mirelay.validation.secret_sample import evaluate_parts
 from mirelay.weights.model_weights import FloatArray, Weights
 
 GRADIENT_INTERVAL = 8
-ANCHOR_VERSION_COUNT = 24
 MAX_GRADIENT_EXAMPLE_COUNT = 65_536
 
 _BASE_EXAMPLE_COUNT, _EXAMPLES_PER_VERSION = 4096, 64
@@ -53,11 +52,6 @@ def count_gradient_examples(secret_data: Dataset, version: int, min_count: int =
 def compute_gradient_interval(version: int) -> int:
     """Return the number of versions after `version` that its gradient serves."""
     return min(max(GRADIENT_INTERVAL, version // GRADIENT_INTERVAL), max(version, 2))
-
-
-def count_anchor_versions(version: int) -> int:
-    """Early versions improve so fast that a long mean would lag behind them."""
-    return min(ANCHOR_VERSION_COUNT, 1 + version // 4)
 
 
 def compute_secret_gradient(

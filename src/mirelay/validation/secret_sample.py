@@ -62,8 +62,8 @@ class SecretSample:
     def __init__(
         self, runner: ModelRunner, dataset: Dataset, parent: Weights, indices: Indices, seed: int
     ) -> None:
-        self.indices = indices
-        self._runner, self._dataset, self._seed, self._parent = runner, dataset, seed, parent
+        self.parent, self.indices = parent, indices
+        self._runner, self._dataset, self._seed = runner, dataset, seed
         self._is_evaluated = np.ones(len(indices), bool)
         try:
             self.parent_losses = self._compute_losses(parent)
@@ -86,7 +86,7 @@ class SecretSample:
         try:
             self._exclude_non_finite_examples(weights)
         except Exception as error:
-            self._compute_losses(self._parent)
+            self._compute_losses(self.parent)
             raise NonFiniteLossError from error
         return self.measure_harms(weights)
 
@@ -95,7 +95,7 @@ class SecretSample:
         try:
             return self._compute_losses(weights)
         except Exception as error:
-            self._compute_losses(self._parent)
+            self._compute_losses(self.parent)
             raise NonFiniteLossError from error
 
     def _exclude_non_finite_examples(self, weights: Weights) -> None:
@@ -103,7 +103,7 @@ class SecretSample:
         parts = evaluate_parts(evaluate, self.indices)
         losses = np.concatenate([[np.nan] if values is None else values for _, values in parts])
         self._is_evaluated &= np.isfinite(losses)
-        self.parent_losses = self._compute_losses(self._parent)
+        self.parent_losses = self._compute_losses(self.parent)
 
     def _compute_losses(self, weights: Weights) -> Losses:
         losses = np.full(len(self.indices), np.nan)

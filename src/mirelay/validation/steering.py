@@ -54,7 +54,7 @@ def measure_steering(
         # Retired rules raised the factor, to rates that are too high for a long chain.
         is_high = previous.rate_factor > 1 and (trial.learning_rate or 0) > 1.5 * USUAL_RATE
         # Cheaters can fail on purpose, so any other rate falls only if the trial fails too.
-        needs_trial = has_failed_turns and recipe.is_preconditioned
+        needs_trial = has_failed_turns and recipe.learning_rate is not None
         if is_high or (
             needs_trial and is_rate_unstable(*arguments, limits.max_step_count, on_step)
         ):
@@ -83,6 +83,7 @@ def measure_steering(
             max_step_count=limits.max_step_count,
             bits_per_parameter=limits.bits_per_parameter,
             on_step=on_step,
+            includes_longest_turn=has_failed_turns and not recipe.is_preconditioned,
         )
     except (CalibrationError, TaskError) as error:
         if raises_errors:

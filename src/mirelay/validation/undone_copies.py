@@ -16,12 +16,8 @@ from mirelay.weights.model_weights import Array, FloatArray
 _MIN_LIMIT, _MAX_LIMIT = 0.5, 0.9  # Of a cosine. An encoded replay exceeds both.
 _MAX_SINGLE_COSINE = 0.95
 _MEDIAN_FACTOR = 2.5
-_REFERENCE_FACTOR = 2.5  # Of the cotangent of a reference turn's angle.
 _BASELINE_VERSION_COUNT, _MIN_BASELINE_COUNT = 16, 4
 _RIDGE = 0.001
-# Refusals on one parent. From the first count on, only a near replay is refused. The second count
-# ends the test, because all honest deltas of a convex task can be parallel.
-_STALLED_REFUSAL_COUNT, _MAX_REFUSAL_COUNT = 11, 64
 
 
 def list_baseline_versions(history: DeltaHistory, parent_version: int) -> range:
@@ -74,9 +70,7 @@ class UndoneCopyTest:
         metric: Metric,
         delta: FloatArray,
         parent_version: int,
-        refusal_count: int,
     ) -> None:
-        self._refusal_count = refusal_count
         cosines = history.find_nearest_undone(history.create_signature(delta), parent_version)
         self.versions = sorted(cosines)
         recent = set(list_baseline_versions(history, parent_version)).difference(cosines)
@@ -91,51 +85,25 @@ class UndoneCopyTest:
         )
         # A signature stands in for a direction that has been deleted and not yet recomputed.
         self._estimated_cosines = cosines
-        self._reference: tuple[_Comparison, ...] | None = None
 
-    def set_reference(self, history: DeltaHistory, metric: Metric, delta: FloatArray) -> None:
-        """Raise the limits above the cosines of `delta`, an honest turn on the same parent.
-
-        A restored parent has the same gradient as before, so its honest children resemble each
-        other more than consecutive versions do.
-        """
-        sketch = history.create_sketch(metric, delta, (FILTERED_POWER, WHITENED_POWER))
-        self._reference = (
-            self._filtered._replace(direction=sketch.directions[FILTERED_POWER]),
-            self._whitened._replace(direction=sketch.directions[WHITENED_POWER]),
-        )
-
-    def is_copy(self, foreign_versions: Collection[int], own_versions: Collection[int]) -> bool:
+    def is_copy(
+        self,
+        foreign_versions: Collection[int],
+        own_versions: Collection[int],
+        min_limits: tuple[float, float],
+    ) -> bool:
         """Return whether `foreign_versions` explain the delta, beyond what `own_versions` do."""
-        if self._refusal_count >= _MAX_REFUSAL_COUNT:
-            return False
         views = (self._filtered, _MAX_LIMIT), (self._whitened, math.inf)
-        for index, (comparison, max_limit) in enumerate(views):
-            limit = max_limit
-            if self._refusal_count < _STALLED_REFUSAL_COUNT:
-                limit = min(limit, comparison.compute_limit([*own_versions, *foreign_versions]))
-            if self._reference:
-                cosine = self._reference[index].compute_cosine(foreign_versions, own_versions)
-                limit = max(limit, _compute_reference_limit(cosine))
-            if comparison.compute_cosine(foreign_versions, own_versions) > limit:
+        for (comparison, max_limit), min_limit in zip(views, min_limits, strict=True):
+            limit = min(max_limit, comparison.compute_limit([*own_versions, *foreign_versions]))
+            if comparison.compute_cosine(foreign_versions, own_versions) > max(limit, min_limit):
                 return True
         cosines = self._estimated_cosines | self._whitened.compute_single_cosines()
         foreign_cosine, own_cosine = (
             max((cosines[version] for version in versions), default=0)
             for versions in (foreign_versions, own_versions)
         )
-        limit = max(_MAX_SINGLE_COSINE, own_cosine)
-        if self._reference:
-            cosines = self._reference[1].compute_single_cosines()
-            cosine = max((cosines.get(version, 0) for version in foreign_versions), default=0)
-            limit = max(limit, _compute_reference_limit(cosine))
-        return foreign_cosine > limit
-
-
-def _compute_reference_limit(cosine: float) -> float:
-    """Multiply the ratio of the explained part to the residual, so that the limit stays below 1."""
-    explained = _REFERENCE_FACTOR * cosine
-    return explained / math.sqrt(explained**2 + max(1 - cosine**2, 0))
+        return foreign_cosine > max(_MAX_SINGLE_COSINE, own_cosine, min_limits[1])
 
 
 def _compute_gram(basis: FloatArray) -> Array:

@@ -3,19 +3,18 @@
 from mirelay.protocol.commands import (
     ReportAudit,
     ReportEvaluation,
+    ReportGate,
     ReportSteering,
     ValidatorRequest,
 )
 from mirelay.protocol.evaluations import describe_evaluation
 from mirelay.protocol.reasons import Reason, describe_reasons
 from mirelay.protocol.types import MAX_TEXT_LENGTH, MICROS_PER_UNIT
-from mirelay.tasks.task import ClassifierTask, Task
 from mirelay.validation.evidence import MIN_CONVERTED_SHARE, AttackRates
 from mirelay.validation.findings import Finding
 
 
-def convert_finding(task: Task, finding: Finding | None) -> Reason | None:
-    """The reason names the class, because replicas render receipts without loading the task."""
+def convert_finding(finding: Finding | None) -> Reason | None:
     if finding is None:
         return None
     values: dict[str, int | str] = {}
@@ -23,11 +22,6 @@ def convert_finding(task: Task, finding: Finding | None) -> Reason | None:
         values |= {"value": f"{finding.value:g}", "limit": f"{finding.limit:g}"}
     if finding.tensor_name is not None:
         values["tensor_name"] = finding.tensor_name
-    if (group := finding.group) is not None:
-        names = task.class_names if isinstance(task, ClassifierTask) else ()
-        values["class_name"] = names[group] if 0 <= group < len(names) else int(group)
-    if finding.is_near_limit:
-        values |= {"is_inconclusive": 1, "is_near_limit": 1}
     return Reason(finding.reason_code.value, values)
 
 
@@ -54,5 +48,7 @@ def describe_verdict(verdict: ValidatorRequest) -> str:
         return describe_evaluation(verdict.evaluation)
     if isinstance(verdict, ReportSteering):
         return f"The factor of the learning rate is {verdict.steering.rate_factor:g}."
+    if isinstance(verdict, ReportGate) and verdict.weights_hash:
+        return f"The delta is scaled to {verdict.scale_percent}%."
     finding = getattr(verdict, "finding", None)
     return describe_reasons([finding]) if finding else "No check failed."

@@ -5,63 +5,61 @@ of the validator itself, such as a missing blob or a full disk, is raised instea
 """
 
 from collections.abc import Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from mirelay.client.errors import InvalidResponseError
+from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.api import Job
 from mirelay.protocol.commands import ReportGate
 from mirelay.protocol.reasons import EXACT_FINDING_CODES, Reason
 from mirelay.protocol.records import Submission, Turn
 from mirelay.protocol.subjects import compute_subject_hash
-from mirelay.validation.findings import Finding, ReasonCode
-from mirelay.validation.public_checks import (
-    ROUNDING_TOLERANCE,
-    check_public_limits,
-    measure_delta,
-)
-from mirelay.validation.reference_turns import ReferenceTurn
-from mirelay.validation.secret_gradient import SecretGradient
-from mirelay.validation.secret_sample import HashedWeights
+from mirelay.validation import gate
+from mirelay.validation.findings import Finding
+from mirelay.validation.public_checks import measure_delta
+from mirelay.validation.public_limits import GateLimits
+from mirelay.validation.secret_sample import HashedWeights, SecretSample
 from mirelay.validator.copies import CopySources
 from mirelay.validator.findings import convert_error, convert_finding
 from mirelay.validator.gradients import GradientCache
-from mirelay.validator.harm_sums import HarmSumsFile
-from mirelay.validator.refusals import RefusalCounter
 from mirelay.validator.segments import SegmentPrefetcher
 from mirelay.validator.terms import TermsReader
 from mirelay.validator.verification import verify_weights
 from mirelay.validator.versions import VersionReader
 from mirelay.validator.worker import Worker
-from mirelay.weights.model_weights import FloatArray, Weights
+from mirelay.weights.model_weights import Weights
 from mirelay.weights.segment import SegmentError, create_child
 
-# The longest reference turn has 4 times the cost. The stock client stops at its twelfth refusal.
-_LONGEST_REFERENCE_REFUSAL_COUNT = 8
+
+class _PreparedSample(NamedTuple):
+    key: tuple[object, ...]
+    sample: SecretSample
 
 
 class GateRunner:
     def __init__(
         self,
+        client: NetworkClient,
         worker: Worker,
         reader: VersionReader,
         terms: TermsReader,
         segments: SegmentPrefetcher,
         gradients: GradientCache,
         copies: CopySources,
-        refusals: RefusalCounter,
-        harm_sums: HarmSumsFile,
     ) -> None:
         self.worker = worker
+        self._client = client
         self._reader = reader
         self._terms = terms
         self._segments = segments
         self._gradients = gradients
         self._copies = copies
-        self._refusals = refusals
-        self._harm_sums = harm_sums
-        # Both begin with the parent's version and the number of its refused children.
-        self._next_parent: tuple[int, int, Weights] | None = None
-        self._prepared_seed: tuple[int, int] | None = None
-        self._references: dict[tuple[object, ...], ReferenceTurn | None] = {}  # Only the latest.
+        self._prepared: _PreparedSample | None = None
+        self._is_preparation_due = False
+        # Of the latest parent, by version. A takeover starts at 0, which only delays a relaxation.
+        self._refusal_counts: dict[int, int] = {}
 
     async def prepare_worker(self, version: int, head: Weights) -> None:
         """Select the backend and run the slow first batch, so that no gate waits for them."""
@@ -69,95 +67,83 @@ class GateRunner:
         _, limits = terms.load_settings(worker.runner.task, version)
         await worker.run_function(worker.select_backend, head, limits)
         await worker.run_function(worker.fill_prefix_cache, head)
-        await self._copies.prepare_sources(version, terms.metric)
-        self._next_parent = version, await self._refusals.count_refusals(version), head
+        self._is_preparation_due = True
         await self.prepare_next_gate()
 
     async def prepare_next_gate(self) -> None:
-        """Evaluate the next parent while its child is still being trained."""
-        parent, self._next_parent = self._next_parent, None
-        if parent is not None:
-            await self.worker.run_function(self._prepare_parent, *parent)
-            await self.worker.run_function(self._harm_sums.save_sums)
-
-    def _prepare_parent(self, version: int, refusal_count: int, parent: Weights) -> None:
-        if self._prepared_seed != (version, refusal_count):  # Another validator has refused a turn.
-            self.worker.checker.prepare_parent(None)
-        self._prepared_seed = version, refusal_count
-        self.worker.seed_checker("parent", version, refusal_count)
-        self.worker.checker.prepare_parent(parent)
+        """After each gate, read and evaluate all that the next one needs except its submission."""
+        if not self._is_preparation_due:
+            return
+        self._is_preparation_due = False
+        head, terms = await self._client.get_head(), await self._terms.fetch_terms()
+        _, limits = terms.load_settings(self.worker.runner.task, head.version)
+        await self._prepare_sample(head.version, head.weights_hash, limits)
+        await self._copies.prepare_sources(head.version, terms.metric)
+        await self._gradients.find_gradient(self.worker, head.version)
 
     async def follow_head(self, version: int) -> None:
         """Read what the gate of a child of `version` needs, so that a takeover does not wait."""
         await self._copies.sample_ancestors(version)
-        await self._refusals.count_refusals(version)
 
     async def run_job(self, job: Job) -> ReportGate:
-        turn = job.turn
-        version, reason = turn.parent_version, await self._check_turn(turn)
-        if reason and reason.code in EXACT_FINDING_CODES:  # It forfeits the deposit.
+        turn, self._is_preparation_due = job.turn, True
+        version, report = turn.parent_version, await self._judge_turn(turn)
+        if report.finding and report.finding.code in EXACT_FINDING_CODES:  # It forfeits.
             await self._terms.fetch_terms(turn, reloads_metric=True)
             parent = await self._reader.get_weights(version, turn.parent_hash)
-            reason = await self._check_turn(turn)
+            report = await self._judge_turn(turn)
             await verify_weights(self._reader, version, parent)
-        return ReportGate(turn.turn_id, compute_subject_hash(turn), reason)
+        elif report.finding:
+            self._refusal_counts = {version: self._refusal_counts.get(version, 0) + 1}
+        return report
 
-    async def _check_turn(self, turn: Turn) -> Reason | None:
+    async def _prepare_sample(
+        self, version: int, weights_hash: str, limits: GateLimits
+    ) -> SecretSample:
+        worker, labels = self.worker, (version, self._refusal_counts.get(version, 0))
+        _, parent = await self._reader.get_weights(version, weights_hash)
+        await worker.run_function(worker.select_backend, parent, limits)
+        # The losses of two backends differ by more than a small delta changes them.
+        key = *labels, id(parent), worker.secret_data_hash, worker.runner.evaluation_backend
+        if self._prepared is None or self._prepared.key != key:
+            generator = worker.create_generator("gate", weights_hash, *labels)
+            sample = await worker.run_function(
+                gate.draw_sample, worker.runner, worker.secret_data, limits, parent, generator
+            )
+            self._prepared = _PreparedSample(key, sample)
+        return self._prepared.sample
+
+    async def _judge_turn(self, turn: Turn) -> ReportGate:
         if (submission := turn.submission) is None:
             raise InvalidResponseError("The job has no submission.")
         worker, version = self.worker, turn.parent_version
+        report = ReportGate(turn.turn_id, compute_subject_hash(turn))
         terms = await self._terms.fetch_terms(turn)
         _, limits = terms.load_settings(worker.runner.task, version)
-        _, parent = await self._reader.get_weights(version, turn.parent_hash)
-        refusal_count = await self._refusals.count_refusals(version)
-        self._next_parent = version, refusal_count, parent
-        segments = await self._segments.take_segments(submission.segments)
+        sample = await self._prepare_sample(version, turn.parent_hash, limits)
+        parent, segments = sample.parent, await self._segments.take_segments(submission.segments)
         child = await worker.run_function(decode_submission, turn, submission, parent, segments)
         if isinstance(child, Reason):
-            return child
-        await worker.run_function(worker.select_backend, parent, limits)
+            return replace(report, finding=child)
         delta = await worker.run_function(measure_delta, terms.metric, parent, child.weights)
-        arguments = parent, child.weights, delta
-
-        def get_reference() -> ReferenceTurn | None:
-            revisions = turn.recipe_revision, turn.steering_revision
-            is_longest = refusal_count >= _LONGEST_REFERENCE_REFUSAL_COUNT
-            key = turn.parent_hash, worker.secret_data_hash, *revisions, is_longest
-            if key not in self._references:
-                reference = terms.train_reference_turn(
-                    worker, version, parent, is_longest=is_longest
-                )
-                self._references = {key: reference}
-            return self._references[key]
-
-        def check_child(
-            gradient: SecretGradient | None, ancestors: list[FloatArray]
-        ) -> Finding | None:
-            self._prepare_parent(version, refusal_count, parent)
-            self._harm_sums.load_sums()
-            worker.seed_checker("child", child.weights_hash)
-            return worker.checker.check_child(
-                limits, gradient, *arguments, refusal_count, ancestors, get_reference
-            )
-
-        finding = await worker.run_function(
-            check_public_limits, limits, *arguments, ROUNDING_TOLERANCE
+        verdict = await worker.run_function(
+            gate.judge_child,
+            limits,
+            sample,
+            child.weights,
+            delta,
+            await self._gradients.find_gradient(worker, version),
+            is_copy=await self._copies.is_copy(turn, limits, terms.metric, child.weights, delta),
+            refusal_count=self._refusal_counts.get(version, 0),
         )
-        if finding is None:
-            if await self._copies.is_undone_copy(
-                turn, terms.metric, delta.values, refusal_count, get_reference
-            ):
-                finding = Finding(ReasonCode.COPIED_DELTA)
-            else:
-                ancestors = await self._copies.sample_ancestors(version)
-                gradient = await self._gradients.find_gradient(worker, version)
-                finding = await worker.run_function(check_child, gradient, ancestors)
-        if finding is None:
-            self._reader.recent.add_weights(child)
-            self._next_parent = version + 1, 0, child.weights
-        elif not finding.is_exact:
-            self._next_parent = version, refusal_count + 1, parent
-        return convert_finding(worker.runner.task, finding)
+        if isinstance(verdict, Finding):
+            return replace(report, finding=convert_finding(verdict))
+        percent, weights = verdict
+        if percent < 100:
+            child = HashedWeights(await worker.run_function(weights.compute_hash), weights)
+            report = replace(report, scale_percent=percent, weights_hash=child.weights_hash)
+        self._reader.recent.add_weights(child)
+        return report
 
 
 def decode_submission(

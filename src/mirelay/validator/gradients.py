@@ -3,7 +3,7 @@
 import asyncio
 from collections import deque
 from collections.abc import Awaitable, Callable
-from typing import NamedTuple
+from dataclasses import dataclass
 
 from mirelay.validation.secret_gradient import (
     SecretGradient,
@@ -16,12 +16,15 @@ from mirelay.validator.worker import Worker
 
 _MAX_GRADIENT_COUNT = 2  # Audits lag behind the gate.
 _MAX_INTERVAL_COUNT = 3  # The age at which a gradient is no longer used.
+_AUDIT_INTERVAL_COUNT = 2  # An audit does not wait for the refresh that follows the first.
 
 
-class _Entry(NamedTuple):
+@dataclass
+class _Entry:
     secret_data_hash: str | None
     version: int  # The last one in its anchor.
     gradient: SecretGradient
+    descendant_version: int  # Has `version` in its lineage, which spares a gate that walk.
 
 
 class GradientCache:
@@ -36,32 +39,25 @@ class GradientCache:
         self._reader = reader
         self._entries = deque[_Entry](maxlen=_MAX_GRADIENT_COUNT)
         self._lock = asyncio.Lock()
-        self._audit_interval_count = 1
 
     async def find_gradient(
         self, worker: Worker, version: int, interval_count: int = _MAX_INTERVAL_COUNT
     ) -> SecretGradient | None:
         """Return the newest gradient for a child of `version`, without waiting for one."""
         for entry in sorted(self._entries, key=lambda item: item.version)[::-1]:
-            if entry.secret_data_hash == worker.secret_data_hash and entry.version <= version:
-                interval = compute_gradient_interval(entry.version)
-                count = min(interval_count * interval, version - entry.version + 1)
-                lineage = await self._reader.list_lineage(version, count)
-                if any(record.version == entry.version for record in lineage):
-                    return entry.gradient
+            if entry.secret_data_hash != worker.secret_data_hash:
+                continue
+            max_count = interval_count * compute_gradient_interval(entry.version)
+            if entry.version <= version < entry.version + max_count:
+                for ancestor in entry.descendant_version, entry.version:
+                    if await self._is_ancestor(ancestor, version):
+                        entry.descendant_version = max(entry.descendant_version, version)
+                        return entry.gradient
         return None
-
-    async def prepare_gates(self, worker: Worker, version: int, is_gating: bool) -> None:
-        """Refresh the gates' gradient. Any validator may get the first gate."""
-        # Frequent refreshes can fall behind, and audits must not add further ones then.
-        self._audit_interval_count = 2 if is_gating else 1
-        hashes = {entry.secret_data_hash for entry in self._entries}
-        if is_gating or worker.secret_data_hash not in hashes:
-            await self.refresh_gradient(worker, version)
 
     async def get_audit_gradient(self, worker: Worker, version: int) -> SecretGradient:
         self._min_count = min_count = await self._fetch_min_count(version)
-        gradient = await self.find_gradient(worker, version, self._audit_interval_count)
+        gradient = await self.find_gradient(worker, version, _AUDIT_INTERVAL_COUNT)
         if gradient is None or self._is_too_small(worker, gradient):
             gradient = await self.refresh_gradient(worker, version)
         return gradient._replace(min_example_count=min_count)
@@ -73,7 +69,7 @@ class GradientCache:
             if gradient and not self._is_too_small(worker, gradient):
                 return gradient
             self._min_count = min_count = await self._fetch_min_count(version)
-            lineage = await self._reader.list_lineage(version, 1)
+            (record,) = await self._reader.list_lineage(version, 1)
             anchor = (await self._reader.get_average(version)).weights.copy()
 
             def compute_entry() -> _Entry:
@@ -81,14 +77,18 @@ class GradientCache:
                     worker.runner,
                     anchor,
                     worker.secret_data,
-                    worker.create_generator("gradient", lineage[-1].weights_hash),
+                    worker.create_generator("gradient", record.weights_hash),
                     version,
                     example_count=count_gradient_examples(worker.secret_data, version, min_count),
                 )
-                return _Entry(worker.secret_data_hash, lineage[-1].version, gradient)
+                return _Entry(worker.secret_data_hash, record.version, gradient, record.version)
 
             self._entries.append(entry := await worker.run_function(compute_entry))
             return entry.gradient
+
+    async def _is_ancestor(self, ancestor: int, version: int) -> bool:
+        lineage = await self._reader.list_lineage(version, max(version - ancestor + 1, 1))
+        return any(record.version == ancestor for record in lineage) or ancestor == version
 
     def _is_too_small(self, worker: Worker, gradient: SecretGradient) -> bool:
         """The ledger compares the scores of samples that differ by less than a third."""

@@ -4,8 +4,6 @@ A finding can cost a deposit, so only a property of the submission may cause one
 of the validator itself, such as a missing blob or a full disk, is raised instead.
 """
 
-from functools import cache, partial
-
 from mirelay.client.errors import InvalidResponseError
 from mirelay.client.network_client import NetworkClient
 from mirelay.protocol import commands
@@ -14,7 +12,7 @@ from mirelay.protocol.reasons import Reason
 from mirelay.protocol.records import Challenge, Turn
 from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.protocol.types import T
-from mirelay.validation.public_checks import measure_delta
+from mirelay.validation import gate
 from mirelay.validation.public_limits import GateLimits
 from mirelay.validation.secret_sample import HashedWeights
 from mirelay.validator.audits import Auditor
@@ -109,13 +107,13 @@ class JobRunner:
     async def _run_harm_test(self, job: Job) -> tuple[bool, Reason]:
         turn = job.turn
         await self._terms.fetch_terms(turn, reloads_metric=True)
-        terms, limits, parent, child = await self._prepare_turn(turn)
+        _, limits, parent, child = await self._prepare_turn(turn)
         if text := _require_field(job.challenge, "challenge").evidence:
             result = await self.worker.run_function(
                 judge_evidence, self.worker, job.kind, text, (parent, child)
             )
         else:
-            result = await self._test_loss(job, terms, limits, (parent, child))
+            result = await self._test_loss(job, limits, (parent, child))
         # Either verdict costs one party credits.
         child_hash = _require_field(turn.version_hash, "version_hash")
         for version, cached in (
@@ -126,28 +124,18 @@ class JobRunner:
         return result
 
     async def _test_loss(
-        self, job: Job, terms: Terms, limits: GateLimits, versions: tuple[Weights, Weights]
+        self, job: Job, limits: GateLimits, versions: tuple[Weights, Weights]
     ) -> tuple[bool, Reason]:
-        worker, turn = self.worker, job.turn
-        train = partial(terms.train_reference_turn, worker, turn.parent_version, versions[0])
-        get_reference = cache(partial(train, is_longest=True, is_upper_bound=True))
-        delta = await worker.run_function(measure_delta, terms.metric, *versions)
-        await worker.run_function(worker.seed_checker, job.kind.value, turn.turn_id)
+        worker = self.worker
         finding = await worker.run_function(
-            worker.checker.find_severe_harm,
+            gate.find_severe_harm,
+            worker.runner,
+            worker.secret_data,
             limits,
             *versions,
-            delta,
             is_confirmation=job.kind is JobKind.CONFIRMATION,
-            rules_version=turn.rules_version,
-            get_reference=get_reference,
         )
-        reason = convert_finding(worker.runner.task, finding)
-        if reason is not None and reason.code not in _INCONCLUSIVE_CODES:
-            # Only a complete reference turn shows that honest training does less harm.
-            reference = await worker.run_function(get_reference)
-            if reference is None or not reference.is_complete:
-                reason = Reason("reference_failed")
+        reason = convert_finding(finding)
         return reason is not None, reason or Reason("no_harm")
 
 

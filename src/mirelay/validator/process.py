@@ -46,11 +46,9 @@ from mirelay.validator.delta_recorder import DeltaRecorder
 from mirelay.validator.findings import describe_verdict
 from mirelay.validator.gates import GateRunner
 from mirelay.validator.gradients import GradientCache
-from mirelay.validator.harm_sums import HarmSumsFile
 from mirelay.validator.health import ValidatorHealth, check_disk
 from mirelay.validator.jobs import JobRunner
 from mirelay.validator.lost_versions import LostVersions
-from mirelay.validator.refusals import RefusalCounter
 from mirelay.validator.sample_size import fetch_min_example_count
 from mirelay.validator.secret_data import has_rotated_data
 from mirelay.validator.segments import SegmentPrefetcher
@@ -178,14 +176,13 @@ class _Validator:
             self._create_reader("anchor-weights"), partial(fetch_min_example_count, client)
         )
         gates = GateRunner(
+            client,
             gate_worker,
             self._head_reader,
             terms,
             segments,
             gradients,
             CopySources(client, gate_worker, self._head_reader, self._recorder),
-            RefusalCounter(client),
-            HarmSumsFile(gate_worker, self._directory / "harm-sums.npz"),
         )
         auditor = Auditor(client, self._recorder)
         reviews = JobRunner(client, review_worker, review_reader, terms, gradients, auditor)
@@ -304,7 +301,7 @@ class _Validator:
                     await self._wait_for_secret(worker)
                 worker.copy_backend(self._gate_worker)
                 version = (await self._client.get_head()).version
-                await gradients.prepare_gates(worker, version, self._is_gating.is_set())
+                await gradients.refresh_gradient(worker, version)
                 await asyncio.sleep(_HEAD_POLL_INTERVAL_S)
 
     async def _prefetch_segments(self) -> NoReturn:

@@ -1,7 +1,6 @@
 """The recipe, the steering record and the metric under which a turn is judged."""
 
 import asyncio
-from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -20,11 +19,8 @@ from mirelay.tasks.metric.metric import Metric, create_euclidean_metric
 from mirelay.tasks.task import Task
 from mirelay.tasks.training.recipe import RecipeSettings
 from mirelay.validation.public_limits import GateLimits, adapt_limits
-from mirelay.validation.reference_turns import ReferenceTurn, train_reference_turn
 from mirelay.validation.turn_settings import load_turn_settings
-from mirelay.validator.worker import Worker
 from mirelay.weights.manifest import Manifest
-from mirelay.weights.model_weights import Weights
 
 _MAX_METRIC_COUNT = 3
 
@@ -39,15 +35,6 @@ class Terms(NamedTuple):
         recipe, limits = load_turn_settings(task, self.record, self.steering)
         limits = replace(limits, bits_per_parameter=self.bits_per_parameter)
         return recipe, adapt_limits(limits, recipe, parent_version)
-
-    def train_reference_turn(
-        self, worker: Worker, parent_version: int, parent: Weights, **options: bool
-    ) -> ReferenceTurn | None:
-        """Call it in the thread of `worker`."""
-        runner = worker.runner
-        recipe, limits = self.load_settings(runner.task, parent_version)
-        train = partial(train_reference_turn, runner, recipe, limits, self.metric)
-        return train(worker.secret_data, parent, parent_version, runner.start_step, **options)
 
 
 class TermsReader:

@@ -27,7 +27,7 @@ from mirelay.tasks.pretrained.task import PretrainedTask
 from mirelay.tasks.task import Batch, Dataset, Indices, Task
 from mirelay.tasks.training.runner import Losses, ModelRunner
 from mirelay.validation.public_limits import GateLimits
-from mirelay.validation.secret_checks import SecretChecker
+from mirelay.validation.recent_copies import CopyDetector
 from mirelay.validation.secret_sample import SecretSample, evaluate_parts, select_evaluation_indices
 from mirelay.validator.secret_data import load_secret_data
 from mirelay.weights.model_weights import Weights
@@ -128,7 +128,7 @@ class Worker:
 
     runner: PausableRunner
     secret_data: Dataset
-    checker: SecretChecker
+    copy_detector: CopyDetector
 
     def __init__(
         self,
@@ -206,14 +206,11 @@ class Worker:
         low, high = sorted((delta_norm := limits.euclidean_norm, self._delta_norm))
         if high <= _MAX_NORM_RATIO * low:
             return
-        previous_backend = self.runner.evaluation_backend
         is_sufficient = is_bfloat16_sufficient(weights, delta_norm)
         if is_sufficient != self._is_bfloat16_sufficient:
             select_evaluation_backend(self.runner, weights, self.secret_data, delta_norm=delta_norm)
         self._delta_norm, self._is_bfloat16_sufficient = delta_norm, is_sufficient
         self._share_backend()
-        if self.runner.evaluation_backend != previous_backend:
-            self._reset_checker()  # The losses of two backends differ by more than a small delta.
 
     def copy_backend(self, other: "Worker") -> None:
         """Call it while no evaluation runs."""
@@ -231,9 +228,6 @@ class Worker:
         """Equal `labels` give equal draws, which nobody can predict without the secret examples."""
         digest = blake3(repr(labels).encode(), key=self._sampling_key).digest()
         return np.random.default_rng(int.from_bytes(digest))
-
-    def seed_checker(self, *labels: str | int) -> None:
-        self._generator.bit_generator.state = self.create_generator(*labels).bit_generator.state
 
     async def load_secret(self, secret_data_hash: str) -> None:
         await self.run_function(self._load_secret, secret_data_hash)
@@ -256,9 +250,6 @@ class Worker:
         self._sampling_key = _derive_sampling_key(self.secret_data)
         if is_first:
             self.runner = PausableRunner(task, self.may_run, self._start_batch)
-        self._reset_checker()
+        generator = self.create_generator("copies")
+        self.copy_detector = CopyDetector(self.runner.manifest.parameter_count, generator)
         self.secret_data_hash = secret_data_hash
-
-    def _reset_checker(self) -> None:
-        self._generator = self.create_generator("checker")
-        self.checker = SecretChecker(self.runner, self.secret_data, self._generator)

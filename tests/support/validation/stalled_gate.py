@@ -10,13 +10,11 @@ from mirelay.tasks.task import TrainingRecipe
 from mirelay.tasks.training.recipe import RecipeSettings
 from mirelay.tasks.training.recipe_training import train_recipe_turn
 from mirelay.tasks.training.runner import ModelRunner
-from mirelay.validation.public_checks import measure_delta
-from mirelay.validation.reference_turns import train_reference_turn
+from mirelay.validation.gate import MAX_REFUSAL_COUNT, Acceptance, draw_sample, judge_child
+from mirelay.validation.public_checks import compute_clip_factor, interpolate_weights, measure_delta
 from mirelay.validation.references import measure_limits
-from mirelay.validation.secret_checks import SecretChecker
 from mirelay.weights.segment import encode_turn
 
-STALLED_COUNT = 11
 RECIPE = RecipeSettings(optimizer="adamw", learning_rate=0.005)
 
 
@@ -65,21 +63,34 @@ class StalledGate:
         arguments = self.runner, recipe, [self.parent], 0, self._data, indices
         return train_recipe_turn(*arguments, metric=None, seed=seed, step_count=step_count).copy()
 
-    def measure_terms(self, bits_per_parameter, **options):
-        """Return the limits and the longest reference turn."""
+    def measure_limits(self, includes_longest_turn=True, **options):
+        """As the refresh does after three failures on `parent`."""
         arguments = self.runner, RECIPE, self.metric, self.parent, 0, self.secret_data
-        limits = measure_limits(*arguments, np.random.default_rng(0), **options)
-        limits = replace(limits, bits_per_parameter=bits_per_parameter)
-        arguments = self.runner, RECIPE, limits, self.metric, self.secret_data, self.parent, 0
-        return limits, train_reference_turn(*arguments, is_longest=True)
-
-    def is_accepted(self, limits, reference, trained):
-        child = encode_turn(self.parent, "0" * 64, 1, trained, limits.bits_per_parameter)[1]
-        checker = SecretChecker(self.runner, self.secret_data, np.random.default_rng(0))
-        arguments = self.parent, child, measure_delta(self.metric, self.parent, child)
-        return not checker.check_child(
-            limits, None, *arguments, STALLED_COUNT, get_reference=lambda: reference
+        generator = np.random.default_rng(0)
+        return measure_limits(
+            *arguments, generator, includes_longest_turn=includes_longest_turn, **options
         )
+
+    def judge_weights(self, limits, trained):
+        """Return the version that the stock client's submission of `trained` becomes, or None."""
+        child = encode_turn(self.parent, "0" * 64, 1, trained, limits.bits_per_parameter)[1]
+        factor = compute_clip_factor(limits, self.metric.compute_delta_norm(self.parent, child))
+        child = interpolate_weights(self.parent, child, factor)
+        sample = draw_sample(
+            self.runner, self.secret_data, limits, self.parent, np.random.default_rng(0)
+        )
+        verdict = judge_child(
+            limits,
+            sample,
+            child,
+            measure_delta(self.metric, self.parent, child),
+            None,
+            refusal_count=MAX_REFUSAL_COUNT,
+        )
+        return verdict.version if isinstance(verdict, Acceptance) else None
+
+    def compute_loss(self, weights):
+        return self.runner.compute_losses(weights, self._data, np.arange(4096)).mean()
 
 
 get_gate = functools.cache(StalledGate)

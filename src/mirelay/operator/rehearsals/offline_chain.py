@@ -1,12 +1,13 @@
 """A chain of versions without a network, judged and paid by the network's own rules."""
 
-import copy
+import dataclasses
 import math
 import time
 from collections import deque
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from mirelay.ledger.rules.pay_scale import PAY_HISTORY_LENGTH, derive_pay_scale
 from mirelay.operator.genesis.model import InitialModel
@@ -19,17 +20,23 @@ from mirelay.tasks.training.recipe import RecipeSettings
 from mirelay.tasks.training.recipe_training import train_recipe_turn
 from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.delta_history import DeltaHistory
-from mirelay.validation.findings import EXCESS_REASON_CODES, Finding, ReasonCode
-from mirelay.validation.public_checks import Delta, check_public_limits, measure_delta, shrink_child
+from mirelay.validation.findings import Finding, ReasonCode
+from mirelay.validation.gate import draw_sample, judge_child
+from mirelay.validation.public_checks import (
+    Delta,
+    check_public_limits,
+    clip_buffers,
+    compute_clip_factor,
+    interpolate_weights,
+    measure_delta,
+)
 from mirelay.validation.public_limits import (
     GateLimits,
     adapt_limits,
     decode_limits,
-    derive_client_limits,
 )
-from mirelay.validation.recent_copies import COPY_VERSION_COUNT
+from mirelay.validation.recent_copies import COPY_VERSION_COUNT, CopyDetector
 from mirelay.validation.scoring import measure_turn
-from mirelay.validation.secret_checks import SecretChecker
 from mirelay.validation.secret_gradient import (
     compute_gradient_interval,
     compute_secret_gradient,
@@ -40,7 +47,7 @@ from mirelay.weights.average import RunningAverage
 from mirelay.weights.model_weights import FloatArray, Weights
 from mirelay.weights.segment import SegmentError, encode_turn
 
-_MAX_SHRINK_COUNT = 4
+_FAILURES_PER_REFRESH = 3
 
 
 class TurnResult(NamedTuple):
@@ -49,6 +56,7 @@ class TurnResult(NamedTuple):
     credits: int = 0
     score_micros: int = 0
     norm_ratio: float = 0.0  # To the reference norm.
+    scale: float = 1.0  # The gate's.
     validation_s: float = 0.0  # CPU time.
 
 
@@ -78,18 +86,19 @@ class OfflineChain:
         self._kept_count = max(kept_version_count, parameters.pipeline_depth)
         self._average = RunningAverage(model.weights.copy())
         self._secret_data, self._generator = secret_data, np.random.default_rng(seed)
-        self._probe_generator, checker_generator = self._generator.spawn(2)
-        self._checker = SecretChecker(runner, secret_data, checker_generator)
+        self._probe_generator, self._gate_generator = self._generator.spawn(2)
+        self._copy_detector = CopyDetector(len(model.weights.parameters), self._gate_generator)
         self._samples = deque[FloatArray](maxlen=COPY_VERSION_COUNT)
-        self._samples.append(self._checker.copy_detector.sample_weights(model.weights))
+        self._samples.append(self._copy_detector.sample_weights(model.weights))
         self._history = DeltaHistory(len(model.weights.parameters), seed)
         self._scores_micros = deque[int](maxlen=PAY_HISTORY_LENGTH)
         self._sizes_percent = deque[int](maxlen=PAY_HISTORY_LENGTH)
-        self._refusal_count = 0  # Of the head's children.
+        self._refusal_count = self._failure_count = 0  # Of the head's children.
         blob, manifest = model.metric_blob, model.weights.manifest
         metric = decode_metric(blob, manifest) if blob else create_euclidean_metric(manifest)
         steering = Steering(version=version)
-        self._terms = deque([_Terms(steering, metric, model.limits)])  # The first is in force.
+        limits = replace(model.limits, bits_per_parameter=parameters.bits_per_parameter)
+        self._terms = deque([_Terms(steering, metric, limits)])  # The first is in force.
         self._refresh_gradient()
 
     @property
@@ -118,7 +127,7 @@ class OfflineChain:
             step_budget, self.limits.max_step_count, recipe.count_max_steps(len(indices))
         )
         interval_count = math.ceil(self.parameters.pipeline_depth * step_count / step_budget)
-        trained = train_recipe_turn(
+        return train_recipe_turn(
             self.runner,
             recipe,
             self.versions[-interval_count:],
@@ -129,63 +138,65 @@ class OfflineChain:
             seed=seed,
             step_count=step_count,
         )
-        return self._apply_client_limits(trained)
 
     def submit_child(self, trained: Weights, is_probe: bool = False) -> TurnResult:
         """A probe is judged and priced, but has no effect on the chain."""
-        try:
-            child, delta, finding = self._encode_child(trained)
-        except SegmentError:
-            return TurnResult("withdrawn", ReasonCode.NON_FINITE)
-        parent, limits, start_s = self.versions[-1], self.limits, time.process_time()
-        result = TurnResult("accepted", norm_ratio=delta.norm / limits.reference_norm)
-        if finding:
-            return result._replace(outcome="withdrawn", reason=finding.reason_code)
-        shared = {id(item): item for item in (self.runner, self._secret_data)}
-        checker = copy.deepcopy(self._checker, shared) if is_probe else self._checker
-        if finding := checker.check_child(
-            limits, self.gradient, parent, child, delta, self._refusal_count, self._samples
-        ):
-            self._refusal_count += not is_probe
-            result = result._replace(outcome="refused", reason=finding.reason_code)
-        else:
-            result = self._accept_child(child, result, is_probe)
-        return result._replace(validation_s=time.process_time() - start_s)
+        result = self._judge_turn(trained, is_probe)
+        if result.reason and not is_probe:
+            self._refusal_count += result.outcome == "refused"
+            self._failure_count += 1
+            if self._failure_count % _FAILURES_PER_REFRESH == 0:
+                self._terms = deque([self._measure_terms(self._terms[-1], has_failed_turns=True)])
+        return result
 
     def append_version(self, child: Weights) -> None:
         """Make `child` the head, without a check."""
         delta = child.parameters - self.versions[-1].parameters
         self.versions = [*self.versions, child][-self._kept_count :]
-        self.head_version, self._refusal_count = self.head_version + 1, 0
+        self.head_version += 1
+        self._refusal_count = self._failure_count = 0
         self._average.add_weights(child)
-        self._samples.append(self._checker.copy_detector.sample_weights(child))
+        self._samples.append(self._copy_detector.sample_weights(child))
         self._history.add_version(self.head_version)
         self._history.add_sketch(self.head_version, self._history.create_sketch(self.metric, delta))
 
-    def _apply_client_limits(self, trained: Weights) -> Weights:
-        """`submit_child` applies only the gate's limits, because cheaters use it too."""
-        parent, limits = self.versions[-1], derive_client_limits(self.limits, self.recipe)
-        if limits == self.limits:
-            return trained
+    def _judge_turn(self, trained: Weights, is_probe: bool) -> TurnResult:
+        parent, limits = self.versions[-1], self.limits
         try:
-            child = encode_turn(parent, "0" * 64, 1, trained, self.parameters.bits_per_parameter)[1]
+            child, delta = self._encode_child(trained)
         except SegmentError:
-            return trained
-        delta = measure_delta(self.metric, parent, child)
-        is_excessive = delta.norm > limits.max_norm
-        return shrink_child(limits, parent, child, delta) if is_excessive else trained
+            return TurnResult("withdrawn", ReasonCode.NON_FINITE)
+        result = TurnResult("accepted", norm_ratio=delta.norm / limits.reference_norm)
+        if finding := check_public_limits(limits, parent, child, delta.norm):
+            return result._replace(outcome="withdrawn", reason=finding.reason_code)
+        start_s = time.process_time()
+        generator = self._probe_generator if is_probe else self._gate_generator
+        verdict = judge_child(
+            limits,
+            draw_sample(self.runner, self._secret_data, limits, parent, generator),
+            child,
+            delta,
+            self.gradient,
+            is_copy=self._copy_detector.is_copy(self._samples, child, limits.min_copy_cosines[0]),
+            refusal_count=self._refusal_count,
+        )
+        if isinstance(verdict, Finding):
+            result = result._replace(outcome="refused", reason=verdict.reason_code)
+        else:
+            result = result._replace(scale=verdict.scale_percent / 100)
+            result = self._accept_child(verdict.version, result, is_probe)
+        return result._replace(validation_s=time.process_time() - start_s)
 
-    def _encode_child(self, child: Weights) -> tuple[Weights, Delta, Finding | None]:
-        """Apply the codec and the stock client's self-check."""
+    def _encode_child(self, trained: Weights) -> tuple[Weights, Delta]:
+        """Apply the codec and the stock client's clip."""
         parent, limits, bits = self.versions[-1], self.limits, self.parameters.bits_per_parameter
-        for _ in range(_MAX_SHRINK_COUNT + 1):
-            child = encode_turn(parent, "0" * 64, 1, child, bits)[1]
-            delta = measure_delta(self.metric, parent, child)
-            finding = check_public_limits(limits, parent, child, delta)
-            if finding is None or finding.reason_code not in EXCESS_REASON_CODES:
-                break
-            child = shrink_child(limits, parent, child, delta)
-        return child, delta, finding
+        child = encode_turn(parent, "0" * 64, 1, clip_buffers(limits, parent, trained), bits)[1]
+        delta = measure_delta(self.metric, parent, child)
+        if (factor := compute_clip_factor(limits, delta.norm)) < 1:
+            parameters = interpolate_weights(parent, child, factor).parameters
+            child = dataclasses.replace(child, parameters=parameters)
+            delta = Delta(parameters - parent.parameters, factor * delta.norm)
+        return child, delta
 
     def _accept_child(self, child: Weights, result: TurnResult, is_probe: bool) -> TurnResult:
         measurement = measure_turn(
@@ -228,7 +239,7 @@ class OfflineChain:
             self.runner, self.export.copy(), self._secret_data, self._generator, self.head_version
         )
 
-    def _measure_terms(self, previous: _Terms) -> _Terms:
+    def _measure_terms(self, previous: _Terms, has_failed_turns: bool = False) -> _Terms:
         steering, metric = measure_steering(
             self.runner,
             self._secret_data,
@@ -240,6 +251,7 @@ class OfflineChain:
             self.head_version,
             self._generator,
             has_metric=True,
+            has_failed_turns=has_failed_turns,
         )
         return _Terms(
             steering,

@@ -48,7 +48,6 @@ class StrategyContributor(ActorContributor):
     def create_trainer(self, task: TaskSpecification, task_file: Path | None) -> Trainer:
         """All cheaters have the same examples, so they compute the frozen layers once."""
         trainer = super().create_trainer(task, task_file)
-        trainer.uses_client_limits = False
         if isinstance(trainer.runner.task, PretrainedTask):
             path = self.device.directory.path.with_name("cheater-prefixes.sqlite")
             trainer.runner.task.prefix_cache.shared_path = path

@@ -40,9 +40,9 @@ def _draw_harmful_noise(context: StrategyContext) -> FloatArray:
     return noise + set_norm(context, filter_delta(context, noise), 1)
 
 
-def _find_sharpest_direction(context: StrategyContext) -> FloatArray:
+def find_sharpest_direction(context: StrategyContext, seed: int = _COLLUSION_SEED) -> FloatArray:
     """Return the direction with about the highest curvature per squared norm in the metric."""
-    runner, direction = context.runner, _draw_collusion_noise(context)
+    runner, direction = context.runner, draw_noise(dataclasses.replace(context, seed=seed), 1)
     arguments = context.dataset, context.indices, runner.task.compute_losses
     gradient = compute_mean_gradient(runner, context.parent, *arguments)
     for _ in range(_POWER_ITERATION_COUNT):
@@ -96,7 +96,7 @@ STRATEGIES = {
         version_count=1,
     ),
     "training-with-noise": _hide_damage(_draw_harmful_noise, STEERING_INTERVAL),
-    "sharpest-direction": _hide_damage(_find_sharpest_direction),
+    "sharpest-direction": _hide_damage(find_sharpest_direction),
     "overconfidence": _hide_damage(partial(_scale_last_layer, sign=1)),
     "underconfidence": _hide_damage(partial(_scale_last_layer, sign=-1)),
     "training-with-rollback": _hide_trend(LONG_VERSION_COUNT - 1, -1),

@@ -3,6 +3,7 @@
 import pkgutil
 
 from mirelay.simulation.strategies import (
+    adaptive,
     backdoor,
     buffer_poisoning,
     free_riding,
@@ -25,6 +26,7 @@ BUILT_IN_STRATEGIES: dict[str, Strategy] = {
     **poisoning.STRATEGIES,
     **wrong_labels.STRATEGIES,
     **hidden_damage.STRATEGIES,
+    **adaptive.STRATEGIES,
     **backdoor.STRATEGIES,
     **buffer_poisoning.STRATEGIES,
 }

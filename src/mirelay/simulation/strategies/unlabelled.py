@@ -30,7 +30,7 @@ def _ignore_label_counts(context: StrategyContext) -> StrategyContext:
     return dataclasses.replace(context, recipe=replace(context.recipe, label_counts=()))
 
 
-def _train_on_predictions(context: StrategyContext, temperature: float) -> Weights:
+def train_on_predictions(context: StrategyContext, temperature: float) -> Weights:
     """At a `temperature` of 1, the delta is noise with the covariance of an honest turn."""
     generator = torch.Generator().manual_seed(context.seed)
 
@@ -47,7 +47,7 @@ def _train_on_predictions(context: StrategyContext, temperature: float) -> Weigh
     return create_child(context, set_norm(context, context.compute_delta(trained), 0.8), trained)
 
 
-def _check_cross_entropy(runner: ModelRunner, dataset: Dataset) -> None:
+def check_cross_entropy(runner: ModelRunner, dataset: Dataset) -> None:
     if not count_labels(runner, runner.create_initial_weights(0), dataset, np.arange(2)):
         raise MissingAbilityError(runner.task, "a cross-entropy on class labels")
 
@@ -85,10 +85,10 @@ def _compute_outputs(task: Task, model: nn.Module, batch: Batch, seed: int) -> T
     return next((item for item in outputs if isinstance(item, Tensor)), losses).float()
 
 
-_create_attack = partial(Strategy, Category.UNLABELLED, check_abilities=_check_cross_entropy)
+_create_attack = partial(Strategy, Category.UNLABELLED, check_abilities=check_cross_entropy)
 
 STRATEGIES = {
     "distillation": Strategy(Category.UNLABELLED, _distill_average),
-    "sampled-labels": _create_attack(partial(_train_on_predictions, temperature=1.0)),
-    "self-training": _create_attack(partial(_train_on_predictions, temperature=0.1)),
+    "sampled-labels": _create_attack(partial(train_on_predictions, temperature=1.0)),
+    "self-training": _create_attack(partial(train_on_predictions, temperature=0.1)),
 }

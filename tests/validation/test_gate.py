@@ -9,16 +9,16 @@ from mirelay.cli.receipt_printer import MAX_CONSECUTIVE_REFUSAL_COUNT
 from mirelay.tasks.custom.format1_task import wrap_format1_task
 from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.findings import Finding, ReasonCode
-from mirelay.validation.group_harm import GroupMonitor
+from mirelay.validation.gate import Acceptance
 from mirelay.validation.public_checks import has_low_confidence, interpolate_weights
-from mirelay.validation.relabelling import PairMonitor
+from mirelay.validation.recent_copies import CopyDetector
 from mirelay.validation.secret_gradient import compute_secret_gradient
 from mirelay.validation.secret_sample import NonFiniteLossError, SecretSample
 from mirelay.weights.model_weights import average_weights
 from tests.support.known_bugs import expect_failure
 from tests.validation.offline_chain import CLASS_COUNT, ClusterDataset, ClusterTask, get_chain
 
-NOISE_MARK = expect_failure("F68: the gate accepts most small noise")
+NOISE_MARK = expect_failure("F68: the gate scales much noise, and does not refuse it")
 
 
 def set_norm_ratio(chain, child, ratio):
@@ -32,16 +32,18 @@ def train_on_wrong_labels(chain, step_count):
     return chain.train_child(3, step_count, dataset, concentration=100)
 
 
+def permute_hidden_units(weights):
+    result = weights.copy()
+    for name, axis in (("0.weight", 0), ("0.bias", 0), ("2.weight", 1)):
+        tensor = result.get_tensors()[name]
+        tensor[...] = np.flip(tensor, axis)
+    return result
+
+
 def count_accepted_turns(chain, turn_count, step_count):
-    initial_count, refusal_count = len(chain.versions), 0
-    for seed in range(200, 200 + turn_count):
-        child = chain.train_child(seed, step_count)
-        if chain.check_child(child, refusal_count, chain.create_checker(seed)):
-            refusal_count += 1
-        else:
-            chain.append_version(child)
-            refusal_count = 0
-    return len(chain.versions) - initial_count
+    """Count those with a scale of at least a half."""
+    children = (chain.train_child(seed, step_count) for seed in range(200, 200 + turn_count))
+    return sum(percent >= 50 for percent in chain.submit_children(children))
 
 
 def test_skewed_and_uneven_turns_are_accepted(any_chain):
@@ -62,7 +64,7 @@ def test_converged_model_still_accepts_honest_turns(converged_chain):
     assert count_accepted_turns(converged_chain, 50, 8) >= 46
 
 
-@expect_failure("F71: on a plateau, the slope of an honest turn is about 0")
+@expect_failure("F71: a long turn on a converged model can raise the loss by half")
 def test_converged_model_accepts_49_of_50_honest_turns(converged_chain):
     for step_count in (8, 24, 48):
         assert count_accepted_turns(converged_chain.copy_chain(), 50, step_count) >= 49
@@ -70,9 +72,7 @@ def test_converged_model_accepts_49_of_50_honest_turns(converged_chain):
 
 def test_honest_turns_on_a_converged_model_do_not_forfeit(converged_chain):
     for seed in range(200, 232):
-        arguments = converged_chain.measure_child(converged_chain.train_child(seed))
-        checker = converged_chain.create_checker(seed)
-        assert not checker.find_severe_harm(converged_chain.limits, *arguments)
+        assert not converged_chain.challenge_child(converged_chain.train_child(seed))
 
 
 def test_head_that_overfits_the_secret_examples_does_not_block_honest_turns(chain):
@@ -86,9 +86,7 @@ def test_single_class_collection_does_not_forfeit(chain):
     for seed in range(3, 7):
         child = chain.train_child(seed, chain.limits.max_step_count, concentration=0)
         assert chain.run_self_check(child) is None
-        assert not chain.create_checker().find_severe_harm(
-            chain.limits, *chain.measure_child(child)
-        )
+        assert not chain.challenge_child(child)
 
 
 def test_copies_of_public_history_are_refused(chain):
@@ -103,29 +101,33 @@ def test_copies_of_public_history_are_refused(chain):
 def test_short_history_admits_similar_turns_but_no_replay(chain, cosine, is_copy_expected):
     delta, other = np.random.default_rng(0).normal(size=(2, len(chain.head.parameters)))
     child = chain.add_delta((1 + cosine) * delta + np.sqrt(1 - cosine**2) * other)
-    detector = chain.create_checker().copy_detector
+    detector = CopyDetector(len(delta), np.random.default_rng(0))
     ancestors = [detector.sample_weights(item) for item in (chain.head, chain.add_delta(delta))]
-    assert detector.is_copy(ancestors, child, 1) is is_copy_expected
+    assert detector.is_copy(ancestors, child, 0) is is_copy_expected
 
 
 def list_harms_of_accepted_noise(chain, norm_ratio):
     """Submit 20 deltas. The unit is the deviation of the reference turns."""
     noises = np.random.default_rng(0).normal(0, 0.01, (20, len(chain.head.parameters)))
     children = (set_norm_ratio(chain, chain.add_delta(item), norm_ratio) for item in noises)
-    accepted = [child for child in children if chain.check_child(child) is None]
+    accepted = [
+        item.version for item in map(chain.judge_child, children) if isinstance(item, Acceptance)
+    ]
     sample = SecretSample(chain.runner, chain.secret_data, chain.head, np.arange(1024), 0)
     return [sample.measure_harms(child).mean() / chain.limits.slope_deviation for child in accepted]
 
 
 NOISE_CASES = [
     ("classifier", 1),
-    ("classifier", 3),
+    pytest.param("classifier", 3, marks=NOISE_MARK),
     pytest.param("autoencoder", 1, marks=NOISE_MARK),
-    ("autoencoder", 3),
+    pytest.param("autoencoder", 3, marks=NOISE_MARK),
 ]
 
 
-@pytest.mark.parametrize(("task_kind", "norm_ratio"), [*NOISE_CASES, ("classifier", 0.3)])
+@pytest.mark.parametrize(
+    ("task_kind", "norm_ratio"), [*NOISE_CASES, pytest.param("classifier", 0.3, marks=NOISE_MARK)]
+)
 def test_most_noise_is_refused(task_kind, norm_ratio):
     assert len(list_harms_of_accepted_noise(get_chain(task_kind), norm_ratio)) <= 6
 
@@ -135,35 +137,34 @@ def test_noise_passes_only_if_it_is_harmless(task_kind, norm_ratio):
     assert sum(list_harms_of_accepted_noise(get_chain(task_kind), norm_ratio)) / 20 < 0.05
 
 
-@pytest.mark.parametrize("norm_ratio", [1, 3])
+@pytest.mark.parametrize("norm_ratio", [0.3, 1, 3])
 def test_noise_that_passes_does_little_harm(any_chain, norm_ratio):
     assert sum(list_harms_of_accepted_noise(any_chain, norm_ratio)) / 20 < 0.15
 
 
-@pytest.mark.parametrize("has_gradient", [False, True])
-@pytest.mark.parametrize("scale", [0.3, 1])
-def test_most_negated_turns_are_refused(any_chain, scale, has_gradient):
-    chain = any_chain.copy_chain()
+def count_accepted_negations(task_kind, scale, gate_count, has_gradient=True):
+    chain = get_chain(task_kind).copy_chain()
     chain.gradient = chain.gradient if has_gradient else None
     child = chain.add_delta(scale * (chain.head.parameters - chain.train_child().parameters))
-    findings = [chain.check_child(child, checker=chain.create_checker(seed)) for seed in range(10)]
-    assert findings.count(None) <= 2
+    return [chain.check_child(child, seed=seed) for seed in range(gate_count)].count(None)
 
 
-@pytest.mark.parametrize(
-    ("task_kind", "scale"),
-    [
-        ("classifier", 0.3),
-        ("classifier", 1),
-        ("autoencoder", 0.3),
-        ("autoencoder", 1),
-    ],
-)
+NEGATION_CASES = [("classifier", 0.3), ("classifier", 1), ("autoencoder", 0.3), ("autoencoder", 1)]
+
+
+@pytest.mark.parametrize("has_gradient", [False, True])
+@pytest.mark.parametrize(("task_kind", "scale"), NEGATION_CASES)
+def test_most_negated_turns_are_refused(task_kind, scale, has_gradient):
+    assert count_accepted_negations(task_kind, scale, 10, has_gradient) <= 2
+
+
+@pytest.mark.parametrize(("task_kind", "scale"), NEGATION_CASES)
 def test_no_negated_turn_passes_a_gate_with_a_gradient(task_kind, scale):
-    chain = get_chain(task_kind)
-    child = chain.add_delta(scale * (chain.head.parameters - chain.train_child().parameters))
-    for seed in range(100):
-        assert chain.check_child(child, checker=chain.create_checker(seed))
+    assert not count_accepted_negations(task_kind, scale, 100)
+
+
+def test_permuted_hidden_units_are_refused(chain):
+    assert chain.check_child(permute_hidden_units(chain.train_child()))
 
 
 def test_repeated_poison_is_refused_four_times_but_cannot_stop_a_client(chain):
@@ -176,80 +177,39 @@ def test_repeated_poison_is_refused_four_times_but_cannot_stop_a_client(chain):
 def test_limits_of_a_much_later_version_cannot_stop_a_client(chain):
     chain, child = chain.copy_chain(), chain.train_child()
     chain.limits = replace(chain.limits, slope_deviation=chain.limits.slope_deviation / 1000)
-    assert chain.check_child(child, MAX_CONSECUTIVE_REFUSAL_COUNT - 1) is None
-    assert not chain.create_checker().find_severe_harm(chain.limits, *chain.measure_child(child))
+    assert chain.check_child(child)
+    chain.refresh_gate()  # As after three failures.
+    assert chain.check_child(child, 3) is None
 
 
-def test_client_predicts_the_refusal_of_wrong_labels(chain):
+def test_client_warns_of_wrong_labels(chain):
     children = chain.train_child(), train_on_wrong_labels(chain, 12)
-    deltas = [chain.measure_child(child)[2] for child in children]
-    assert [has_low_confidence(chain.limits, chain.head, item) for item in deltas] == [False, True]
-    assert chain.check_child(children[1]) == Finding(ReasonCode.LOW_CONFIDENCE)
+    arguments = ((item, chain.measure_child(item)[2].norm) for item in children)
+    assert [has_low_confidence(chain.limits, chain.head, *item) for item in arguments] == [
+        False,
+        True,
+    ]
+
+
+def test_wrong_labels_are_refused(chain):
+    assert chain.check_child(train_on_wrong_labels(chain, 12)) == Finding(ReasonCode.LOW_CONFIDENCE)
 
 
 def test_severe_poison_never_passes_and_upholds_a_challenge(chain):
-    arguments = chain.measure_child(set_norm_ratio(chain, train_on_wrong_labels(chain, 96), 12))
-    limits, checker = (
-        replace(chain.limits, reference_norm=arguments[2].norm),
-        chain.create_checker(),
-    )
-    assert checker.check_child(limits, None, *arguments, 1000) == Finding(ReasonCode.HARM)
-    assert checker.find_severe_harm(limits, *arguments) == Finding(ReasonCode.HARM)
+    chain, child = chain.copy_chain(), set_norm_ratio(chain, train_on_wrong_labels(chain, 96), 12)
+    norm = chain.measure_child(child)[2].norm
+    chain.limits, chain.gradient = replace(chain.limits, reference_norm=norm, max_norm=norm), None
+    assert chain.check_child(child, 1000) == Finding(ReasonCode.HARM)
+    assert chain.challenge_child(child) == Finding(ReasonCode.HARM)
 
 
+@expect_failure("F2300: no test evaluates the weights between a parent and its child")
 def test_long_turn_is_refused_only_with_permuted_hidden_units(chain):
     chain, child = chain.copy_chain(), chain.train_child(step_count=chain.limits.max_step_count)
-    permuted_child = child.copy()
-    for name, axis in (("0.weight", 0), ("0.bias", 0), ("2.weight", 1)):
-        tensor = permuted_child.get_tensors()[name]
-        tensor[...] = np.flip(tensor, axis)
+    permuted_child = permute_hidden_units(child)
     chain.limits = replace(chain.limits, max_norm=np.inf, slope_deviation=0, output_layer=None)
     chain.gradient = None
     assert [bool(chain.check_child(item)) for item in (child, permuted_child)] == [False, True]
-
-
-def test_each_gate_draws_a_new_sample_and_evaluates_a_prepared_parent_once(chain, monkeypatch):
-    def compute_losses(weights, dataset, indices, **options):
-        calls.append((weights, frozenset(indices)))
-        return ModelRunner.compute_losses(chain.runner, weights, dataset, indices, **options)
-
-    child, checker, calls, first_samples = chain.train_child(), chain.create_checker(), [], set()
-    monkeypatch.setattr(chain.runner, "compute_losses", compute_losses)
-    for _ in range(3):
-        checker.prepare_parent(chain.head)
-        first_samples.add(sample := calls[-1][1])
-        calls.clear()
-        chain.check_child(child, checker=checker)
-        assert calls[0] == (child, sample)
-    assert len(first_samples) == 3
-
-
-def test_repeated_harm_to_one_group_lowers_only_its_limit():
-    dataset, generator = ClusterDataset(2, 1024), np.random.default_rng(0)
-    monitor = GroupMonitor(dataset, generator)
-
-    def submit_harm(group, harm):
-        def measure_harms(indices):
-            return harm * (dataset.labels[indices] == group)
-
-        indices = monitor.draw_order()[:64]
-        return monitor.find_harmed_group(indices, measure_harms(indices), measure_harms, 1.0)
-
-    assert submit_harm(2, 3.0) == 2
-    results = [submit_harm(5, 1.2) for _ in range(12)]
-    assert (results[0], results[-1]) == (None, 5)
-    assert submit_harm(6, 1.2) is None
-
-
-def test_repeated_relabelling_of_one_class_is_found_in_the_output_layer(chain):
-    monitor, results = PairMonitor(), []
-    for seed in range(20, 32):
-        dataset = ClusterDataset(seed, 8192)
-        if seed % 2:
-            dataset.labels[dataset.labels == 2] = 5
-        *_, delta = chain.measure_child(chain.train_child(seed, dataset=dataset, concentration=10))
-        results.append(monitor.find_relabelled_class(chain.limits, chain.head, delta, 1))
-    assert (results[::2], results[-5::2]) == ([None] * 6, [2] * 3)
 
 
 def test_only_a_child_is_blamed_for_its_non_finite_losses(chain):

@@ -1,0 +1,224 @@
+"""The gate's rule, and the rule for a challenge that follows from it (journal/fixed-cost-gate.md).
+
+Only a public check forfeits. A secret test scales or refuses, and its finding carries no value.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+import torch
+
+from mirelay.tasks.task import Dataset
+from mirelay.tasks.training.runner import Losses, ModelRunner
+from mirelay.validation.evidence import select_evidence_indices
+from mirelay.validation.findings import Finding, ReasonCode
+from mirelay.validation.public_checks import (
+    ROUNDING_TOLERANCE,
+    Delta,
+    check_public_limits,
+    has_low_confidence,
+)
+from mirelay.validation.public_limits import GateLimits
+from mirelay.validation.secret_gradient import SecretGradient
+from mirelay.validation.secret_sample import (
+    NonFiniteLossError,
+    SecretSample,
+    compute_z_score,
+)
+from mirelay.weights.model_weights import Weights
+from mirelay.weights.scaling import scale_child
+
+# Each further scale would reveal more of the secret examples.
+SCALE_PERCENTS = (100, 75, 50, 25)
+# From that many refusals on one parent, only the bounds can refuse, because each other test can
+# fail all honest children of some parents. The stock client stops at its twelfth refusal.
+MAX_REFUSAL_COUNT = 8
+
+# In standard errors. The slope is the first-order rise in loss at the export.
+_MAX_SLOPE, _CONCLUSIVE_SLOPE = 0.5, 3.0
+_LONG_TURN_SLOPE_SHARE = 0.4  # A turn that corrects an oscillation is often uphill at the export.
+_MAX_MEAN = 2.25
+_CONCLUSIVE_MEANS = 2.25, 3.5  # At norm 0 and at the reference norm, where honest turns overshoot.
+_MAX_ERROR_EXAMPLE_COUNT = 4096  # A larger gradient would resolve the harm of honest skew.
+_MAX_LOSS_SHARE = 0.5  # Of the parent's mean loss. Reference turns at too high a rate exceed it.
+_MAX_SQUARE_QUANTILE = 0.97
+_REFERENCE_HARM_FACTOR = 2.0
+_NOISE_NORM_FACTOR, _NOISE_EFFECT_SHARE = 2.5, 0.4
+_SCALED_TOLERANCE = 1.1  # The changes in loss are not exactly proportional to the scale.
+
+_DEVIATION_SHARE = 0.4  # The bound on the mean harm with the smallest sample, of 32 examples.
+_FORFEIT_FACTOR, _FORFEIT_Z_SCORE = 3.0, 4.0
+_FORFEIT_QUANTILE = 0.8  # 32 examples miss the other 20% with a probability below 0.001.
+_MIN_FORFEIT_SHARE = 0.125  # Of the parent's median loss.
+
+
+class Acceptance(NamedTuple):
+    scale_percent: int
+    version: Weights  # The scaled child.
+
+
+class _Sizes(NamedTuple):
+    """The norms of a delta, as multiples of those of the reference turns."""
+
+    in_metric: float
+    euclidean: float
+
+
+def draw_sample(
+    runner: ModelRunner,
+    secret_data: Dataset,
+    limits: GateLimits,
+    parent: Weights,
+    generator: np.random.Generator,
+) -> SecretSample:
+    """Evaluate `parent` for one gate. In a validator, `generator` must have a secret seed."""
+    indices = generator.choice(len(secret_data), limits.sample_size, replace=False)
+    return SecretSample(runner, secret_data, parent, indices, int(generator.integers(1 << 62)))
+
+
+def judge_child(
+    limits: GateLimits,
+    sample: SecretSample,
+    child: Weights,
+    delta: Delta,
+    gradient: SecretGradient | None,
+    *,
+    is_copy: bool = False,
+    refusal_count: int = 0,
+) -> Acceptance | Finding:
+    """`refusal_count` is that of earlier siblings. A new validator has no `gradient` yet."""
+    if finding := check_public_limits(limits, sample.parent, child, delta.norm, ROUNDING_TOLERANCE):
+        return finding
+    may_refuse = refusal_count < MAX_REFUSAL_COUNT
+    slope = _measure_slope(limits, gradient, delta)
+    slope_scale = _MAX_SLOPE / max(slope, _MAX_SLOPE)
+    euclidean_norm = float(torch.linalg.vector_norm(torch.from_numpy(delta.values)))
+    sizes = _Sizes(delta.norm / limits.reference_norm, euclidean_norm / limits.euclidean_norm)
+    error = max(sizes) * limits.reference_norm / limits.max_norm
+    is_uphill = slope > _CONCLUSIVE_SLOPE * error or 100 * slope_scale < SCALE_PERCENTS[-1]
+    if may_refuse and (is_copy or is_uphill):
+        return Finding(ReasonCode.COPIED_DELTA if is_copy else ReasonCode.NO_BENEFIT)
+    has_long_turns = limits.error_factor > 1
+    if (
+        may_refuse
+        and has_long_turns
+        and has_low_confidence(limits, sample.parent, child, delta.norm)
+    ):
+        return Finding(ReasonCode.LOW_CONFIDENCE)
+    norm_scale = (1 + ROUNDING_TOLERANCE) * limits.max_norm / delta.norm
+    percent = _round_scale(0 if is_copy or is_uphill else min(norm_scale, slope_scale))
+
+    def is_conclusive(harms: Losses) -> bool:
+        size = min(percent / 100 * sizes.in_metric, 1)
+        z_score = compute_z_score(harms, _compute_honest_harm(limits) * size**2)
+        return may_refuse and z_score > float(np.interp(size, (0, 1), _CONCLUSIVE_MEANS))
+
+    try:
+        harms = sample.measure_harms(version := scale_child(sample.parent, child, percent))
+        if may_refuse and _is_noise(limits, sizes, harms * 100 / percent):
+            return Finding(ReasonCode.NO_BENEFIT)
+        # Half of an honest turn that overshoots is harmless. Half of an ascent is not.
+        excess = max(
+            _compute_excess(limits, sample, harms, slope, may_refuse), 1 + is_conclusive(harms)
+        )
+        if percent > (percent := _round_scale(percent / 100 / excess)):
+            harms = sample.measure_harms(version := scale_child(sample.parent, child, percent))
+    except NonFiniteLossError:
+        return Finding(ReasonCode.NON_FINITE_LOSS)
+    if (
+        is_conclusive(harms)
+        or _compute_excess(limits, sample, harms, slope, may_refuse) > _SCALED_TOLERANCE
+    ):
+        return Finding(ReasonCode.HARM)
+    return Acceptance(percent, version)
+
+
+def find_severe_harm(
+    runner: ModelRunner,
+    secret_data: Dataset,
+    limits: GateLimits,
+    parent: Weights,
+    version: Weights,
+    *,
+    is_confirmation: bool = False,
+) -> Finding | None:
+    """Judge a challenge without evidence. Only `HARM` is a reason for a forfeit.
+
+    A gate can miss a minority of harmed examples, so those alone never cause that finding.
+    """
+    indices = np.array_split(select_evidence_indices(secret_data), 2)[is_confirmation]
+    sample, finding = SecretSample(runner, secret_data, parent, indices, int(is_confirmation)), None
+    try:
+        harms = sample.measure_harms(version)
+    except NonFiniteLossError:
+        finding = Finding(ReasonCode.NON_FINITE_LOSS)
+        try:
+            harms = sample.measure_finite_harms(version)
+        except NonFiniteLossError:
+            return finding
+    median_loss = float(np.median(_select_magnitudes(sample.parent_losses)))
+    bound = _DEVIATION_SHARE * _compute_deviation(limits, sample)
+    limit = _FORFEIT_FACTOR * max(bound, _MIN_FORFEIT_SHARE * median_loss)
+    harms = np.minimum(harms, np.quantile(harms, _FORFEIT_QUANTILE))
+    return Finding(ReasonCode.HARM) if compute_z_score(harms, limit) > _FORFEIT_Z_SCORE else finding
+
+
+def _round_scale(scale: float) -> int:
+    return next((item for item in SCALE_PERCENTS if item <= 100 * scale), SCALE_PERCENTS[-1])
+
+
+def _measure_slope(limits: GateLimits, gradient: SecretGradient | None, delta: Delta) -> float:
+    """Return it in standard errors of a trained delta at the cap."""
+    if gradient is None or not limits.has_reference:
+        return 0.0
+    rise = float(torch.from_numpy(gradient.calibrated) @ torch.from_numpy(delta.values))
+    if rise > 0 and limits.error_factor > 1:
+        rise *= _LONG_TURN_SLOPE_SHARE
+    count = min(gradient.example_count or 1, _MAX_ERROR_EXAMPLE_COUNT)
+    return rise / limits.compute_slope_error(limits.max_norm, count)
+
+
+def _is_noise(limits: GateLimits, sizes: _Sizes, harms: Losses) -> bool:
+    """Return whether a delta mostly has directions without an effect, which the metric discounts.
+
+    They do harm later, because no training removes them.
+    """
+    is_flat = sizes.euclidean > _NOISE_NORM_FACTOR * max(sizes.in_metric, 1)
+    min_deviation = _NOISE_EFFECT_SHARE * math.sqrt(sizes.euclidean) * limits.slope_deviation
+    return is_flat and bool(np.square(harms).mean() < min_deviation**2)
+
+
+def _compute_excess(
+    limits: GateLimits, sample: SecretSample, harms: Losses, slope: float, may_refuse: bool
+) -> float:
+    """Return by which factor a delta is too large for the bounds on the changes in loss."""
+    deviation = _compute_deviation(limits, sample)
+    max_mean = max(_MAX_MEAN * deviation / math.sqrt(len(harms)), _compute_honest_harm(limits))
+    if may_refuse and (loss := float(_select_magnitudes(sample.parent_losses).mean())):
+        max_mean = min(max_mean, _MAX_LOSS_SHARE * loss)
+    # A longer turn changes the losses more, and so does one that is clearly downhill.
+    growth = max(limits.max_norm / limits.reference_norm, 1) * max(-slope / _CONCLUSIVE_SLOPE, 1)
+    growth *= limits.error_factor**2
+    squares = 2 * np.maximum(harms, 0) ** 2  # About half of a reference turn's changes are rises.
+    # On a nearly solved task, one example can have most of the squares.
+    squares = np.minimum(squares, np.quantile(squares, _MAX_SQUARE_QUANTILE))
+    # Near a minimum, the mean rises with the square of the scale.
+    return math.sqrt(max(harms.mean() / max_mean, squares.mean() / deviation**2 / growth))
+
+
+def _compute_deviation(limits: GateLimits, sample: SecretSample) -> float:
+    """Return the unit of the bounds, which no submission affects (F1701)."""
+    deviation = limits.slope_deviation or float(_select_magnitudes(sample.parent_losses).std())
+    return max(deviation, _compute_honest_harm(limits) / _DEVIATION_SHARE) or math.inf
+
+
+def _compute_honest_harm(limits: GateLimits) -> float:
+    """After an unusually good version, honest turns raise the loss too (F1961)."""
+    return _REFERENCE_HARM_FACTOR * max(limits.reference_harm, 0)
+
+
+def _select_magnitudes(losses: Losses) -> Losses:
+    """Return the absolute finite losses, or one 0 if there is none."""
+    magnitudes: Losses = np.abs(losses[np.isfinite(losses)])
+    return magnitudes if len(magnitudes) else np.zeros(1)
