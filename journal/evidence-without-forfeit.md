@@ -37,6 +37,9 @@ These are the tests in `tests/validation/test_dormant_backdoor.py` and `test_dri
 | Disguised backdoors, 8 seeds | Some taken for dormant | At least 6 upheld |
 | Plain backdoors in a deep perceptron, 96 triggers | Half or more survived | At least 90% upheld |
 
+`python benchmarks/triggers.py --variant tiny --seed 100 --seed 101 --seed 102` applies the remaining limits at versions 0 to 100. None of 264 forgeries was upheld, and the best converted 18% of the examples, where 50% are needed.
+Of 48 real backdoors, 47 were upheld, and none of their triggers against the next honest turn.
+
 A challenge with evidence now costs two forward passes over 512 examples for each of two versions. It had cost up to 9 older versions, a search through about 15 more, and twice `max_step_count` training steps.
 
 **The flaky end-to-end test.** `test_trigger_overturns_a_backdoor_and_the_chain_continues` had other weights in each run, so the gate sometimes refused its last turn. I suspected its time limits and a race with the steering report.

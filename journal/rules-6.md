@@ -40,6 +40,11 @@ It no longer checks the order of the queue, the length of a deferral, the size o
 
 All 592 ledgers of the archives verify. So do six ledgers of 160 to 460 turns that 0.5.0 wrote with random scores, sizes and example counts, of which one is stored.
 
+## A live upgrade
+
+`python -m benchmarks.release_upgrade cf149dd0 DIRECTORY --leader-position 0` upgraded three replicas and two validators one machine at a time, under three contributors.
+One turn was voided, 57 were paid under rules 5 and 39 under rules 6, and nobody lost a credit. Each old contributor exited with the request to upgrade, and kept its ticket. That run preceded the new gate and pay.
+
 ## Cost
 
 The frozen formula has 78 lines, and the new checks about 60. They exist only for `ledger verify`, and will never change.
