@@ -76,3 +76,4 @@ def test_turn_of_retired_rules_is_undone_without_a_forfeit():
     driver.advance_time(2 * WINDOW_MS)
     assert (driver.get_settlement(turn_id), driver.state.head.restored_version) == (VOIDED, 0)
     assert driver.get_balance(CHALLENGER) == INITIAL_BALANCE
+    assert list_violations(driver) == []

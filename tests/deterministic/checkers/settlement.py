@@ -12,6 +12,7 @@ class _Turn:
     account_id: str
     deposit: int
     reserved_reward: int
+    rules_version: int
     accepted_ms: int | None = None
     is_audited: bool = False
     outcome: str | None = None  # That an upheld challenge requires.
@@ -30,7 +31,7 @@ class SettlementChecker:
 
     def check_entry(self, entry):
         for event in entry.events:
-            self._check_event(event, entry.time_ms)
+            self._check_event(event, entry)
         amounts = self._amounts
         for account_id, expected in self._entitlements.items():
             if (actual := amounts[account_id] + amounts[f"sponsored:{account_id}"]) != expected:
@@ -54,17 +55,20 @@ class SettlementChecker:
         if actual != expected or sum(actual.values()) != 2 * books.funded:
             raise ViolationError("books", f"the books are {actual}, expected {expected}")
 
-    def _check_event(self, event, time_ms):
+    def _check_event(self, event, entry):
         match event:
             case events.Transfer():
                 self._apply_transfer(event)
             case events.TurnAssigned():
                 self.open_turns[event.turn_id] = _Turn(
-                    event.account_id, self._parameters.deposit, self._parameters.max_reward
+                    event.account_id,
+                    self._parameters.deposit,
+                    self._parameters.max_reward,
+                    entry.rules_version,
                 )
                 self._entitlements[event.account_id] -= self._parameters.deposit
             case events.VersionAccepted() if event.turn_id is not None:
-                self.open_turns[event.turn_id].accepted_ms = time_ms
+                self.open_turns[event.turn_id].accepted_ms = entry.time_ms
             case events.TurnAudited():
                 self.open_turns[event.turn_id].is_audited = True
             case events.TurnDeferred():
@@ -78,7 +82,7 @@ class SettlementChecker:
             case events.ChallengeClosed():
                 self._close_challenge(event)
             case events.TurnClosed():
-                self._close_turn(event, time_ms)
+                self._close_turn(event, entry.time_ms)
 
     def _apply_transfer(self, transfer):
         self._amounts[transfer.source] -= transfer.amount
@@ -92,10 +96,11 @@ class SettlementChecker:
     def _close_challenge(self, event):
         challenge, turn = self._challenges.pop(event.challenge_id), self.open_turns[event.turn_id]
         turn.challenge_ids.remove(event.challenge_id)
+        can_forfeit = turn.rules_version >= 6 and not challenge.evidence
         if event.is_upheld:
-            turn.outcome = "voided" if challenge.evidence else "overturned"
+            turn.outcome = "overturned" if can_forfeit else "voided"
         if event.is_upheld is not False:
-            award = turn.deposit // 2 if event.is_upheld and not challenge.evidence else 0
+            award = turn.deposit // 2 if event.is_upheld and can_forfeit else 0
             self._entitlements[challenge.account_id] += challenge.bond + award
 
     def _close_turn(self, event, time_ms):

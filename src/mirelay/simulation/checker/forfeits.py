@@ -30,8 +30,8 @@ def check_forfeits(ledger: LedgerView, history: History) -> Iterator[str]:
         if outcome != "overturned" and not is_undone:
             if confirmations:
                 yield f"turn {turn_id} is {outcome}, although its harm was confirmed"
-        elif any(is_undone != _has_evidence(ledger, item) for item in confirmations):
-            yield f"turn {turn_id} is {outcome}, but exactly a challenge without evidence forfeits"
+        elif any(is_undone == _can_forfeit(ledger, item) for item in confirmations):
+            yield f"turn {turn_id} is {outcome}, against its rules or the challenge's evidence"
         elif not any(
             _is_upheld(ledger, item) and _is_independent(ledger, item) for item in confirmations
         ):
@@ -41,8 +41,11 @@ def check_forfeits(ledger: LedgerView, history: History) -> Iterator[str]:
             yield f"turn {refused['turn_id']} was both refused and accepted"
 
 
-def _has_evidence(ledger: LedgerView, confirmation: Event) -> bool:
-    return any(
+def _can_forfeit(ledger: LedgerView, confirmation: Event) -> bool:
+    """Neither a challenge with evidence can, nor one of a turn from before rules 6."""
+    assignments = ledger.get_turn_events("turn_assigned", confirmation["turn_id"])
+    is_retired = any(ledger.get_entry(item.index)["rules_version"] < 6 for item in assignments)
+    return not is_retired and not any(
         event["challenge"].get("evidence")
         for event in ledger.get_turn_events("challenge_opened", confirmation["turn_id"])
         if event["challenge"]["challenge_id"] == confirmation["challenge_id"]
