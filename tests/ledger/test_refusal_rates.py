@@ -21,20 +21,18 @@ def list_stall_codes(driver):
 
 
 @pytest.mark.parametrize("account_count", [2, 3, 20])
-@pytest.mark.parametrize("values", [{}, {"is_inconclusive": 1}])
-def test_gate_that_refuses_every_turn_is_a_stall_until_one_passes(driver, account_count, values):
+def test_gate_that_refuses_every_turn_is_a_stall_until_one_passes(driver, account_count):
     keys = add_accounts(driver, account_count)
-    run_turns(driver, keys, "r" * 11, **values)
+    run_turns(driver, keys, "r" * 11)
     assert list_stall_codes(driver) == []
-    run_turns(driver, keys, "r", **values)
+    run_turns(driver, keys, "r")
     assert list_stall_codes(driver) == ["gate_refusals"]
     run_turns(driver, [HOLDER], "ar")
     assert list_stall_codes(driver) == []
 
 
-@pytest.mark.parametrize("values", [{}, {"is_inconclusive": 1, "is_near_limit": 1}])
-def test_gate_that_refuses_a_third_is_a_stall_until_the_recipe_changes(driver, values):
-    run_turns(driver, add_accounts(driver, 7), "aar" * 60, **values)
+def test_gate_that_refuses_a_third_is_a_stall_until_the_recipe_changes(driver):
+    run_turns(driver, add_accounts(driver, 7), "aar" * 60)
     assert list_stall_codes(driver) == ["gate_refusals"]
     driver.change_recipe()
     assert list_stall_codes(driver) == []

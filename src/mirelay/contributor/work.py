@@ -8,7 +8,6 @@ from mirelay.client.metric_files import MetricFiles
 from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.network import Parameters, RecipeRecord
 from mirelay.protocol.records import Turn
-from mirelay.protocol.rules_versions import MAX_RULES_VERSION
 from mirelay.protocol.steering import Steering
 from mirelay.tasks.task import MinimumTurnTask, Task
 
@@ -34,7 +33,6 @@ class TurnTerms:
     # These do not change the duration of a step, so they need no new practice turn.
     steering: Steering = field(default_factory=Steering, compare=False)
     metric_path: Path | None = field(default=None, compare=False)
-    rules_version: int = field(default=MAX_RULES_VERSION, compare=False)
 
 
 def get_min_example_count(task: Task) -> int:
@@ -56,5 +54,4 @@ async def fetch_terms(
     recipe = await client.get_recipe(turn.recipe_revision if turn else None)
     steering = await client.get_steering(turn.steering_revision if turn else None)
     metric_path = await metric_files.fetch_metric(steering) if metric_files else None
-    rules_version = turn.rules_version if turn else MAX_RULES_VERSION
-    return TurnTerms(parameters, recipe, steering, metric_path, rules_version)
+    return TurnTerms(parameters, recipe, steering, metric_path)

@@ -22,13 +22,7 @@ def has_excess_refusals(state: LedgerState) -> bool:
     if streak.total() >= _MIN_CONSECUTIVE_COUNT and len(streak) >= _MIN_CONSECUTIVE_ACCOUNT_COUNT:
         return True
     acceptance_counts = Counter(turn.account_id for turn in gated_turns if turn.version)
-    refusal_counts = Counter(
-        turn.account_id
-        for turn in gated_turns
-        # A wrong calibration causes findings near a limit, but no other inconclusive ones.
-        if turn.refusal
-        and (not turn.is_inconclusive or "is_near_limit" in turn.refusal.finding.values)
-    )
+    refusal_counts = Counter(turn.account_id for turn in gated_turns if turn.refusal)
     # An account that never passes the gate cannot sustain the report.
     refusal_count = sum(
         min(count, _MAX_REFUSALS_PER_ACCEPTANCE * (acceptance_counts[account_id] + 1))

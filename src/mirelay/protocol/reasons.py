@@ -33,16 +33,11 @@ _TEMPLATES = {
     "low_confidence": "The change makes the model less certain, as training on wrong labels does.",
     "non_finite_loss": "The submitted model's loss is not finite on held-out examples.",
     "harm": "The change clearly raises the loss on held-out examples.",
-    "group_harm": 'The change raises the loss on held-out examples of class "{class_name}". '
-    "Check the labels of that class.",
     "no_benefit": "The change does not point toward a lower loss on held-out examples.",
-    "nonlinear_delta": "The change cannot be averaged with earlier versions: half of it raises the "
-    "loss with a curvature of {value}, and the limit is {limit}.",
     "attack_rates": "The attack succeeds on {parent_percent}% of {example_count} held-out examples "
     "before the turn, and on {child_percent}% after it. The turn clearly made it succeed on "
     "{converted_percent}%, and {limit_percent}% overturns a turn.",
     "invalid_evidence": "The evidence is invalid: {detail}",
-    "reference_failed": "The test proves nothing, because honest training on the parent failed.",
     "no_harm": "The test found no harm on held-out examples.",
     "confirmed": "Validator {validator_index} confirmed harm on other examples.",
     "not_confirmed": "Validator {validator_index} found no grounds for a forfeit.",
@@ -64,6 +59,11 @@ _TEMPLATES = {
     "no_verdict": "No validator gave a verdict within {timeout_ms} ms.",
     "outage": "A leader change or an outage overlapped the turn.",
     # The others occur only in entries of retired rules.
+    "reference_failed": "The test proves nothing, because honest training on the parent failed.",
+    "nonlinear_delta": "The change cannot be averaged with earlier versions: half of it raises the "
+    "loss with a curvature of {value}, and the limit is {limit}.",
+    "group_harm": 'The change raises the loss on held-out examples of class "{class_name}". '
+    "Check the labels of that class.",
     "dormant_attack": "The turn made the attack succeed on {converted_percent}% of {example_count} "
     "held-out examples, but its parent was already prone to it, so the turn may be honest.",
     "no_confirmation": "No validator repeated the test within {timeout_ms} ms.",

@@ -154,12 +154,6 @@ class Turn(Message, frozen=True):
             return self.deferral.reason_code == UPHELD_REASON_CODE
         return self.settlement is not None and self.settlement.outcome is Outcome.OVERTURNED
 
-    @property
-    def is_inconclusive(self) -> bool:
-        """Whether the gate refused the turn on a finding that honest turns also cause."""
-        values = self.refusal.finding.values if self.refusal else {}
-        return "is_inconclusive" in values
-
 
 class Version(Message, frozen=True):
     """Version 0, a parent plus the segments of a turn or an inverse, or a restore."""

@@ -27,7 +27,7 @@ from mirelay.validator.worker import Worker
 from mirelay.weights.model_weights import Weights
 
 # A challenge that is supported with one of these is never confirmed, so its bond returns.
-_INCONCLUSIVE_CODES = frozenset({"non_finite_loss", "invalid_evidence", "reference_failed"})
+_INCONCLUSIVE_CODES = frozenset({"non_finite_loss", "invalid_evidence"})
 
 
 class JobRunner:

@@ -5,14 +5,14 @@ from mirelay.protocol.reasons import Reason
 from tests.ledger.driver import VALIDATORS
 
 
-def run_turns(driver, keys, verdicts, **finding_values):
+def run_turns(driver, keys, verdicts):
     """`verdicts` has an "r" for each refusal and an "a" for each acceptance."""
     for key, verdict in zip(itertools.cycle(keys), verdicts):
         if verdict == "a":
             driver.report_audit(driver.complete_turn(key), score_micros=0)
         else:
             driver.submit_turn(key, turn_id := driver.start_turn(key))
-            finding = Reason("no_benefit", finding_values)
+            finding = Reason("no_benefit")
             driver.send(
                 VALIDATORS[0], commands.ReportGate(turn_id, driver.hash_turn(turn_id), finding)
             )
