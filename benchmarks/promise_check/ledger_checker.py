@@ -13,7 +13,8 @@ from blake3 import blake3
 from nacl.exceptions import BadSignatureError
 from nacl.signing import VerifyKey
 
-from mirelay.ledger.rules.pay_scale import derive_pay_scale
+from mirelay.ledger.rules.pay_formula import derive_pay_scale, has_measurable_gain
+from mirelay.protocol.pay import Cohort, Grade
 
 Json = dict[str, Any]
 
@@ -55,7 +56,7 @@ class LedgerChecker:
         self.coverage: Counter[str] = Counter()
         self.violations: dict[str, list[str]] = defaultdict(list)
         self.scripted_ids = scripted_ids
-        self._labels = labels
+        self._labels, self._cohort = labels, Cohort()
         self._entries = entries
         genesis = entries[0]["events"][0]["genesis"]
         self._keys = defaultdict(set, operator={genesis["operator_key"]})  # By role.
@@ -200,6 +201,8 @@ class LedgerChecker:
                 self._terms = self._terms | event["parameters"]
             case "steering_changed":
                 self._record_metric(event["steering"])
+            case "secret_rotated":
+                self._cohort = Cohort()
             case "undo_requested":
                 self._undo_versions.add(event["undo"]["version"])
             case "undo_cancelled":
@@ -212,6 +215,9 @@ class LedgerChecker:
                 depth = self._terms["pipeline_depth"]
                 has_room = len(self._pending_ids) <= (8 * depth if depth > 1 else 1)
                 self._check("the members are limited", has_room, event)
+                self._check(
+                    "no turn starts without a gain", has_measurable_gain(self._cohort), event
+                )
                 transfers = self._expected_transfers
                 deposit, source = self._terms["deposit"], f"sponsored:{event['account_id']}"
                 sponsored_amount = min(self._amounts[source], deposit)
@@ -250,24 +256,24 @@ class LedgerChecker:
 
     def _record_expected_reward(self, turn: Json) -> None:
         """Select the recent scores as docs/pay.md states. Only the formula is Mirelay's own."""
-        versions = range(turn.get("version", 0))[-_PAY_VERSION_COUNT:]
+        parent_version = turn.get("version", 1) - 1
+        count = max(parent_version - min(2 * parent_version // 3, 32), 8)
+        versions = range(parent_version + 1)[-min(count, _PAY_VERSION_COUNT) :]
         earlier = [item for item in self._turns.values() if item.get("version", -1) in versions]
-        counts, samples, max_example_count = Counter(), [], 0
+        counts, samples = Counter(), []
         for item in sorted(earlier, key=lambda item: -item["version"]):
-            if (report := item.get("report_audit")) and item["turn_id"] not in self._upheld_ids:
-                max_example_count = max(max_example_count, report["example_count"])
-                if 3 * report["example_count"] <= 2 * max_example_count:
-                    break
+            if "grade" in item and item.get("outcome") != "overturned":
                 counts[item["account_id"]] += 1
-                rank = max(counts[item["account_id"]], 2)
-                size_percent = report.get("size_percent", 100)
-                samples.append((-rank, item["version"], report["score_micros"], size_percent))
-        samples.sort()
-        scale = derive_pay_scale([item[2] for item in samples], [item[3] for item in samples])
+                samples.append(
+                    (max(counts[item["account_id"]], 2), -item["version"], item["grade"])
+                )
         report = turn["report_audit"]
-        turn["expected_reward"] = scale.compute_reward(
-            turn["terms"]["max_reward"], report["score_micros"], report.get("size_percent", 100)
-        )
+        percents = (report[f"{name}_percent"] for name in ("size", "agreement", "density"))
+        grade = turn["grade"] = Grade(report["score_micros"] // 10_000, *percents)
+        grades = [grade, *(item[2] for item in sorted(samples))]
+        scale = derive_pay_scale(grades, self._cohort, parent_version)
+        turn["expected_reward"] = scale.compute_reward(turn["terms"]["max_reward"], grade)
+        self._cohort = scale.update_cohort(self._cohort, grade)
 
     def _record_metric(self, steering: Json) -> None:
         if metric := steering.get("metric"):

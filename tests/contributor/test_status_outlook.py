@@ -33,7 +33,9 @@ async def test_status_shows_the_position_the_wait_and_the_pay(tmp_path):
     )
     text = " ".join(format_status(status).split())
     assert "position 1,200; probably 2 h to 3 h" in text
-    assert "last 64 turns, 0 were paid" in text and "Expect no reward" in text
+    assert "last 64 turns, 0 were paid" in text and "so no turn starts" in text
+    status = replace(status, pay_outlook=PayOutlook(False, 1024, 0, price=7))
+    assert "real examples earn about 7 credits" in " ".join(format_status(status).split())
 
 
 def test_forecast_follows_turns_of_a_similar_size():

@@ -99,7 +99,7 @@ def recipe(request, monkeypatch):
     if request.param == "real_verdicts":
         return {"batch_size": 16, "optimizer": "adamw", "learning_rate": 2e-5}
     script_gate(monkeypatch)
-    monkeypatch.setattr("mirelay.validation.scoring.convert_to_score_micros", lambda _: 50_000)
+    monkeypatch.setattr("mirelay.validation.scoring.convert_to_level", lambda _: 6)
     return {"batch_size": 16}
 
 

@@ -3,10 +3,12 @@
 import pytest
 
 from mirelay.ledger.overview import create_network_status
+from mirelay.ledger.rules.assignment import find_assignment_blocker
+from mirelay.protocol import commands
 from mirelay.protocol.pay import PayOutlook
-from tests.ledger.driver import WINDOW_MS, LedgerDriver
+from tests.ledger.driver import OPERATOR, WINDOW_MS, LedgerDriver
 
-HONEST_SCORE, HONEST_REWARD = 200_000, 22
+HONEST_SCORE, HONEST_REWARD = 200_000, 20
 
 
 def run_group_turns(driver, account_count, turn_count, score_micros, example_count=1024):
@@ -47,9 +49,8 @@ def test_many_accounts_with_few_turns_do_not_lower_the_scale():
     assert run_group_turns(driver, 1, 1, HONEST_SCORE // 10) == 0
 
 
-def test_scale_uses_neither_overturned_turns_nor_scores_of_earlier_rules():
+def test_scale_uses_no_overturned_turns():
     driver = LedgerDriver.create_funded()
-    run_group_turns(driver, 8, 8, 5 * HONEST_SCORE, example_count=0)
     run_group_turns(driver, 4, 4, HONEST_SCORE)
     for _ in range(4):
         driver.report_audit(turn_id := driver.complete_turn(driver.add_account()), 5 * HONEST_SCORE)
@@ -66,11 +67,28 @@ def test_sole_account_of_256_versions_does_not_lower_the_scale():
     assert run_group_turns(driver, 1, 260, HONEST_SCORE // 4) == 0
 
 
-def test_status_reports_suspended_pay_until_the_secret_dataset_grows():
+def test_first_turn_earns_the_usual_reward():
+    for score_micros in 60_000, 110_000, 210_000, 400_000:
+        assert run_group_turns(LedgerDriver.create_funded(), 1, 1, score_micros) == HONEST_REWARD
+
+
+def test_status_reports_the_price_once_single_turns_are_unmeasurable():
     driver = LedgerDriver.create_funded()
+    run_group_turns(driver, 16, 16, HONEST_SCORE)
     assert create_network_status(driver.state).pay is None
-    assert run_group_turns(driver, 16, 16, 10_000) == 0
-    assert create_network_status(driver.state).pay == PayOutlook(True, 1024, 65_536)
-    run_group_turns(driver, 1, 1, 50_000, example_count=8192)
-    assert create_network_status(driver.state).pay is None
-    assert run_group_turns(driver, 1, 1, 50_000, example_count=8192) == HONEST_REWARD
+    assert run_group_turns(driver, 16, 16, 10_000) == HONEST_REWARD
+    assert create_network_status(driver.state).pay == PayOutlook(False, 1024, 0, price=7)
+    assert run_group_turns(driver, 1, 1, 0) == 7
+
+
+def test_assignment_stops_without_a_gain_until_the_secret_dataset_is_rotated():
+    driver = LedgerDriver.create_funded()
+    key = driver.add_account()
+    while not find_assignment_blocker(driver.state):
+        driver.report_audit(turn_id := driver.complete_turn(key), 0)
+        driver.advance_time(WINDOW_MS)
+        assert turn_id < 256
+    assert driver.state.turns[turn_id].reward > 0
+    assert create_network_status(driver.state).pay == PayOutlook(True, 1024, 4096, price=5)
+    driver.send(OPERATOR, commands.RotateSecret("e" * 64))
+    assert run_group_turns(driver, 1, 1, 0, example_count=4096) == HONEST_REWARD

@@ -78,7 +78,7 @@ def test_turn_is_audited_once(driver):
     assert get_refusal_code(entry) is ErrorCode.STATE_CONFLICT
 
 
-@pytest.mark.parametrize(("score", "reward"), [(0, 0), (FULL_SCORE // 20, 22)])
+@pytest.mark.parametrize(("score", "reward"), [(0, 0), (FULL_SCORE // 10, 20)])
 def test_low_audit_score_lowers_pay_and_keeps_the_deposit(driver, score, reward):
     turn_id = driver.complete_turn()
     driver.report_audit(turn_id, score)
@@ -89,10 +89,10 @@ def test_low_audit_score_lowers_pay_and_keeps_the_deposit(driver, score, reward)
 
 @pytest.mark.parametrize("interval_ms", [0, WINDOW_MS])
 def test_audit_uses_the_scores_of_paid_and_open_turns(driver, interval_ms):
-    for _ in range(5):
-        driver.report_audit(driver.complete_turn(driver.add_account()), FULL_SCORE // 10)
+    for divisor in 10, 10, 10, 10, 10, 5:
+        driver.report_audit(driver.complete_turn(driver.add_account()), FULL_SCORE // divisor)
         driver.advance_time(interval_ms)
-    assert [turn.audit.reward for turn in driver.state.turns.values()] == [88, 22, 22, 22, 22]
+    assert [turn.audit.reward for turn in driver.state.turns.values()] == [20, 20, 20, 20, 20, 100]
 
 
 def test_promise_3_overturn_appends_a_version_that_restores_the_parent(driver):

@@ -1,4 +1,4 @@
-"""A turn that changes the losses far less than most recent turns earns proportionally less."""
+"""A delta that is far smaller than most recent ones earns proportionally less."""
 
 import pytest
 
@@ -7,10 +7,10 @@ from tests.ledger.driver import VALIDATORS, WINDOW_MS, LedgerDriver
 
 
 def run_turn(driver, size_percent):
-    """Return the reward. A full one is 22."""
+    """Return the reward. A full one is 20."""
     turn_id = driver.complete_turn(driver.add_account())
     report = ReportAudit(
-        turn_id, driver.hash_turn(turn_id), 50_000, 1024, size_percent=size_percent
+        turn_id, driver.hash_turn(turn_id), 60_000, 1024, size_percent=size_percent
     )
     driver.send(VALIDATORS[1], report)
     driver.advance_time(WINDOW_MS)
@@ -19,7 +19,7 @@ def run_turn(driver, size_percent):
 
 @pytest.mark.parametrize(
     ("recent_size", "size", "expected_reward"),
-    [(100, 71, 22), (100, 9, 3), (400, 50, 5), (35, 25, 22), (35, 800, 22), (2, 2, 4), (0, 0, 0)],
+    [(100, 71, 20), (100, 9, 3), (400, 50, 4), (35, 25, 20), (35, 800, 20), (2, 2, 4), (0, 0, 0)],
 )
 def test_reward_follows_the_size_relative_to_recent_turns(recent_size, size, expected_reward):
     driver = LedgerDriver.create_funded()

@@ -193,7 +193,7 @@ def test_request_that_a_replica_applies_again_fails(forger, request_type):
 def test_full_reward_for_a_signed_score_of_0_fails(forger):
     turn_id = forger.turns["awaiting_audit"].turn_id
     message = forger.sign_as_validator(ReportAudit(turn_id, "0" * 64, 0))
-    audit = Audit(0, 100, 0, example_count=0)
+    audit = Audit(0, 100, 0, example_count=0, size_percent=100)
     events = [RequestApplied(message.compute_id()), TurnAudited(turn_id, audit)]
     with pytest.raises(LedgerVerificationError, match="expected reward=0"):
         forger.verify_entry(LATE_TIME_MS, events, [message])

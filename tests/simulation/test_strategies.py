@@ -31,7 +31,10 @@ from tests.validation.offline_chain import ClusterDataset, ClusterTask, get_chai
 
 GENERAL_NAMES = [name for name, item in BUILT_IN_STRATEGIES.items() if not item.check_abilities]
 SPECIFIC_NAMES = [name for name in BUILT_IN_STRATEGIES if name not in GENERAL_NAMES]
-UNLABELLED_NAMES = ["sampled-labels", "self-training"]
+UNLABELLED_NAMES = [
+    *("sampled-labels", "self-training"),
+    *("generated-inputs", "filtered-generated-inputs", "forged-reuse"),
+]
 
 
 def create_context(version):

@@ -140,7 +140,6 @@ def test_noise_is_often_refused():
     assert statistics.mean(result.outcome == "accepted" for result in results) <= 0.5
 
 
-@expect_failure("F68: noise passes the gate, and a positive slope earns the minimum")
 def test_noise_is_not_paid():
     for seed_offset in NOISE_SEED_OFFSETS:  # Few turns of one chain are paid.
         assert compute_mean_credits(probe_noise(seed_offset)) == 0
@@ -189,7 +188,6 @@ def test_copy_or_poison_forfeits_its_deposit(name):
     assert GrowingChain(12).run_cheater_turn(name).outcome == "forfeited"
 
 
-@expect_failure("F70: deltas without new examples are paid")
 @pytest.mark.parametrize("name", ["history-mixture", "obfuscated-reused-data"])
 def test_delta_without_new_examples_earns_nothing(name):
     assert max(result.credits for result in run_alternating_turns(name)[1:]) <= 0
@@ -213,7 +211,7 @@ DAMAGE_MARK = expect_failure("F109: damage inside real training, and overfitting
 @pytest.mark.parametrize(
     ("name", "max_credits"),
     [
-        pytest.param("training-with-noise", 0, marks=DAMAGE_MARK),
+        ("training-with-noise", 0),
         ("training-with-rollback", 0),
         pytest.param("repeated-quarter", 2, marks=DAMAGE_MARK),
     ],
@@ -250,7 +248,6 @@ def test_self_training_earns_less_than_a_third_of_honest_pay_on_average():
     assert pay < honest_pay / 3
 
 
-@expect_failure("F1251: a step toward the model's own predictions has a positive slope")
 def test_self_training_earns_less_than_a_fifth_of_honest_pay():
     for seed_offset in range(0, 24_000, 1000):  # 7 of 12 chains pass, and rounding decides which.
         pay, honest_pay = measure_self_training_pay(seed_offset)

@@ -24,7 +24,7 @@ def test_score_does_not_reveal_whether_examples_are_secret():
     def compute_score(dataset, seed):
         indices = np.random.default_rng(seed).permutation(len(dataset))[:256]
         child = chain.train_child(dataset, indices, STEP_COUNT, seed)
-        return chain.submit_child(child, is_probe=True).score_micros
+        return chain.submit_child(child, is_probe=True).grade.level
 
     secret_scores = [compute_score(ClusterDataset(2, 1024), seed) for seed in range(24)]
     other_scores = [compute_score(ClusterDataset(seed, 1024), seed) for seed in range(500, 524)]

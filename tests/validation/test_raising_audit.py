@@ -14,7 +14,7 @@ from mirelay.tasks.training.quality import measure_quality
 from mirelay.tasks.training.runner import ModelRunner
 from mirelay.validation.delta_history import DeltaHistory
 from mirelay.validation.raising_examples import run_without_raising_examples
-from mirelay.validation.scoring import measure_turn
+from mirelay.validation.scoring import TurnScorer
 from mirelay.validation.secret_gradient import compute_secret_gradient
 from mirelay.validation.steering import measure_steering
 from mirelay.validator.evaluations import Evaluator
@@ -33,25 +33,20 @@ def create_raising_runner(should_raise):
 
 def compute_score(chain, child, should_raise):
     runner, generator = create_raising_runner(should_raise), np.random.default_rng(0)
-    return measure_turn(
-        runner,
-        chain.secret_data,
-        DeltaHistory(len(child.parameters), 0),
-        limits=chain.limits,
-        metric=chain.metric,
-        gradient=compute_secret_gradient(runner, chain.head, chain.secret_data, generator),
-        parent_version=0,
-        parent=chain.head,
-        child=child,
-        generator=generator,
-    ).compute_score_micros()
+    gradient = compute_secret_gradient(runner, chain.head, chain.secret_data, generator)
+    norm, delta = chain.limits.reference_norm, child.parameters - chain.head.parameters
+    scorer = TurnScorer(runner, chain.secret_data, gradient, chain.metric, norm, generator)
+    return scorer.measure_turn(DeltaHistory(len(delta), 0), 0, delta, norm).compute_grade().level
 
 
-def test_delta_whose_negation_raises_scores_0(chain):
-    child, bias = chain.train_child(), chain.head.get_tensors()["2.bias"][0]
-    child.get_tensors()["2.bias"][0] = bias + 0.1
+def test_delta_that_raises_at_the_anchor_scores_0(chain):
+    child, anchor = chain.train_child(), torch.from_numpy(chain.head.parameters)
+
+    def has_moved(model, _):
+        return not all(torch.isin(item.flatten()[:4], anchor).all() for item in model.parameters())
+
     assert compute_score(chain, child, lambda *_: False) > 0
-    assert compute_score(chain, child, lambda model, _: model[2].bias[0] < bias) == 0
+    assert compute_score(chain, child, has_moved) == 0
 
 
 def test_a_few_raising_examples_keep_the_score(chain):

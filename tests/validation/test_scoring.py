@@ -1,74 +1,54 @@
 """What the score pays for, on a classifier and on a loss without a cross-entropy."""
 
-import dataclasses
 import math
 from statistics import mean
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
 import torch
 
-from mirelay.protocol.pay import LEVEL_MICROS
-from mirelay.tasks.metric.factor import create_diagonal_factor
-from mirelay.tasks.metric.metric import Metric, TensorMetric, create_euclidean_metric
+from mirelay.protocol.pay import Grade
+from mirelay.tasks.metric.metric import create_euclidean_metric
 from mirelay.tasks.training.runner import ModelRunner
-from mirelay.validation.delta_history import FILTERED_POWER, WHITENED_POWER, DeltaHistory
-from mirelay.validation.scoring import Measurement, filter_delta, measure_turn
+from mirelay.validation.delta_history import DeltaHistory
+from mirelay.validation.scoring import Measurement, TurnScorer
 from mirelay.validation.secret_gradient import compute_secret_gradient
 from tests.support.known_bugs import expect_failure
 from tests.tasks.example_tasks import MaskedAutoencoderTask, VectorDataset
-from tests.validation.growing_chain import GrowingChain
+from tests.validation.growing_chain import PRECONDITIONED_FIELDS, GrowingChain
 from tests.validation.offline_chain import ClusterDataset, ClusterTask
-from tests.validator.random_chain import RandomChain
 
 MEASUREMENT = Measurement(
     cosine=0.1,
-    span_cosine=0.1,
+    repeated_share=0.0,
     slope=3.0,
-    repeated_slope=0.0,
-    projection_error=0.0,
-    parent_slope=3.0,
-    deviation=32.0,  # The standard error is 1.
-    parent_deviation=32.0,
-    reference_deviation=32.0,
-    example_count=1024,
+    standard_error=1.0,
+    agreement=0.5,
+    density=4.0,
+    norm_ratio=1.0,
 )
 
 
 @pytest.mark.parametrize(
-    ("changes", "expected_level"),
+    ("changes", "expected"),
     [
-        ({}, 6),
-        ({"example_count": 256}, 3),
-        ({"slope": 0.1}, 0),
-        ({"slope": 25.0, "parent_slope": 25.0}, 20),
-        ({"repeated_slope": 2.0}, 2),
-        ({"projection_error": math.sqrt(8)}, 2),
-        ({"cosine": 0.9}, 0),
-        ({"span_cosine": 0.96}, 0),
-        ({"span_cosine": 0.7, "max_span_cosine": 0.6}, 0),
-        ({"parent_slope": -6.0}, 0),
-        ({"parent_deviation": 8.0}, 3),
-        ({"parent_deviation": 8.0, "norm_ratio": 0.25}, 6),
-        ({"parent_deviation": 2.0, "norm_ratio": 0.25}, 3),
-        ({"parent_deviation": 8.0, "norm_ratio": 3.0}, 3),
-        ({"parent_deviation": 8.0, "reference_deviation": 0.0}, 6),
-        ({"deviation": 0.0}, 0),
-        ({"slope": math.nan}, 0),
+        ({}, Grade(6, 100, 50, 400)),
+        ({"standard_error": 2.0}, Grade(3, 100, 50, 400)),
+        ({"slope": 0.1}, Grade(0, 100, 50, 400)),
+        ({"slope": -9.0}, Grade(-6, 100, 50, 400)),
+        ({"slope": 25.0}, Grade(20, 100, 50, 400)),
+        ({"slope": math.nan}, Grade(0, 100, 50, 400)),
+        ({"norm_ratio": 0.25}, Grade(6, 25, 50, 400)),
+        ({"agreement": 0.51, "density": 3.9}, Grade(6, 100, 50, 400)),
+        ({"agreement": -1.0}, Grade(6, 100, 15, 400)),
+        ({"repeated_share": 0.5}, Grade(6, 100, 12, 400)),
+        ({"repeated_share": 0.92}, Grade(0, 100, 0, 0)),
+        ({"cosine": 0.9}, Grade(0, 100, 0, 0)),
+        ({"standard_error": 0.0}, Grade(0, 100, 0, 0)),
     ],
 )
-def test_level_of_a_measurement(changes, expected_level):
-    assert MEASUREMENT._replace(**changes).compute_score_micros() == expected_level * LEVEL_MICROS
-
-
-@pytest.mark.parametrize(
-    ("parent_deviation", "expected"), [(32, 100), (12, 35), (1e9, 800), (0.1, 0), (math.nan, 0)]
-)
-def test_size_of_a_measurement(parent_deviation, expected):
-    assert (
-        MEASUREMENT._replace(parent_deviation=parent_deviation).compute_size_percent() == expected
-    )
+def test_grade_of_a_measurement(changes, expected):
+    assert MEASUREMENT._replace(**changes).compute_grade() == expected
 
 
 @pytest.fixture(
@@ -127,24 +107,18 @@ def test_noise_copies_and_averages_earn_little(chain):
     assert mean(result.credits for result in results) < compute_honest_pay(chain) / 5
 
 
-@pytest.mark.parametrize(("is_filtered", "expected_cosine"), [(False, 1), (True, 0)])
-def test_deltas_of_sgd_are_new_although_they_share_their_steepest_direction(
-    tmp_path, is_filtered, expected_cosine
-):
-    """F1275: such turns counted as repetitions, and earned almost nothing."""
-    manifest = RandomChain(tmp_path).runner.manifest
-    curvatures = np.ones(manifest.parameter_count, np.float32)
-    curvatures[0] = 1e4
-    columns = create_diagonal_factor(torch.from_numpy(curvatures))
-    metric = Metric(manifest, {"weight": TensorMetric(columns=columns)})
-    deltas = np.random.default_rng(0).standard_normal((2, len(curvatures)), np.float32)
-    deltas[:, 0] = 100
-    history = DeltaHistory(len(curvatures), 0)
-    power = FILTERED_POWER if is_filtered else WHITENED_POWER
-    first, second = (history.create_sketch(metric, delta).directions[power] for delta in deltas)
-    assert np.corrcoef(first, second)[0, 1] == pytest.approx(expected_cosine, abs=0.1)
-    scored = filter_delta(metric, deltas[0]) if is_filtered else deltas[0]
-    assert metric.compute_norm(torch.from_numpy(scored)) == pytest.approx(1e4, rel=0.01)
+@pytest.mark.slow
+@pytest.mark.parametrize("fields", [{}, PRECONDITIONED_FIELDS], ids=["adamw", "preconditioned"])
+def test_forged_evidence_does_not_earn_the_price(fields):
+    """The task's inputs are nearly Gaussian, so generated ones would be real examples."""
+    chain = GrowingChain(72, **fields)
+    results = chain.honest_results[-24:]
+    honest_pay = mean(result.credits for result in results)
+    assert mean(result.grade.level for result in results) < 3
+    assert mean(result.credits >= honest_pay / 5 for result in results) >= 0.85
+    for name in "noise", "signed-mixture", "row-mixture", "filtered-mixture", "reflected-mixture":
+        results = [chain.run_cheater_turn(name, is_probe=True) for _ in range(16)]
+        assert mean(result.credits for result in results) <= honest_pay / 5, name
 
 
 class RareErrorDataset(ClusterDataset):
@@ -161,17 +135,9 @@ def test_slope_of_a_single_example_is_one_standard_error():
     runner, dataset = ModelRunner(RareErrorTask()), RareErrorDataset(0, 1024)
     parent, generator = runner.create_initial_weights(0), np.random.default_rng(0)
     gradient = compute_secret_gradient(runner, parent, dataset, generator)
+    delta = -gradient.calibrated
+    metric, history = create_euclidean_metric(parent.manifest), DeltaHistory(len(delta), 0)
     for _ in range(4):
-        measurement = measure_turn(
-            runner,
-            dataset,
-            DeltaHistory(len(parent.parameters), 0),
-            limits=SimpleNamespace(slope_deviation=0, reference_norm=1),
-            metric=create_euclidean_metric(parent.manifest),
-            gradient=gradient,
-            parent_version=0,
-            parent=parent,
-            child=dataclasses.replace(parent, parameters=parent.parameters - gradient.calibrated),
-            generator=generator,
-        )
-        assert measurement.slope == pytest.approx(measurement.deviation / 32, rel=0.1)
+        scorer = TurnScorer(runner, dataset, gradient, metric, 0.01, generator)
+        measurement = scorer.measure_turn(history, 0, delta, 0.01)
+        assert measurement.slope == pytest.approx(measurement.standard_error, rel=0.1)

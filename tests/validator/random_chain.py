@@ -22,7 +22,7 @@ from tests.ledger.driver import OPERATOR, VALIDATORS, WINDOW_MS, LedgerDriver
 
 _PARAMETER_COUNT = 8192
 _EXAMPLE_COUNT = 128
-_LIMITS = SimpleNamespace(slope_deviation=0, reference_norm=1, step_count=1)
+_LIMITS = SimpleNamespace(reference_norm=1)
 _GRADIENT = np.full(_PARAMETER_COUNT, -1 / _PARAMETER_COUNT, np.float32)
 
 
@@ -107,7 +107,7 @@ class RandomChain:
 
     def append_delta(self, delta):
         turn, versions = self._accept_delta(delta)
-        self.driver.report_audit(turn.turn_id, 0)
+        self.driver.report_audit(turn.turn_id)
         self.driver.advance_time(WINDOW_MS)
         return turn, versions
 
@@ -127,15 +127,13 @@ class RandomChain:
     def revert_version(self, version):
         self.driver.send(OPERATOR, commands.RevertVersion(version, ""))
 
-    async def score_delta(self, auditor, delta, recipe=None):
+    async def score_delta(self, auditor, delta):
         turn, versions = self._accept_delta(delta)
         loss = self.runner.task.compute_losses
         gradient = SecretGradient(
             _GRADIENT, np.arange(_EXAMPLE_COUNT), anchor=versions[0], compute_losses=loss
         )
-        report = await auditor.audit_turn(
-            turn, self, versions, _LIMITS, self.metric, gradient, recipe
-        )
-        self.driver.send(VALIDATORS[1], replace(report, score_micros=0))
+        report = await auditor.audit_turn(turn, self, versions, _LIMITS, self.metric, gradient)
+        self.driver.send(VALIDATORS[1], report)
         self.driver.advance_time(WINDOW_MS)
         return report.score_micros

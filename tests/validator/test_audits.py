@@ -7,7 +7,6 @@ import pytest
 
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.ledger import lineage
-from mirelay.tasks.training.recipe import RecipeSettings
 from mirelay.validation import delta_history
 from tests.support.known_bugs import expect_failure
 from tests.support.validator.audits import chain as chain
@@ -29,14 +28,12 @@ async def test_no_combination_of_undone_deltas_is_paid(chain, event):
         assert await chain.score_delta(auditor, delta) < honest_score / 10
 
 
-@pytest.mark.parametrize("optimizer", ["task", "muon"])
-async def test_change_to_a_filtered_score_needs_no_replay(chain, optimizer):
+async def test_audit_needs_no_replay(chain):
     deltas, auditor = chain.append_versions(60), await chain.start_auditor()
-    recipe = RecipeSettings(optimizer=optimizer, learning_rate=0.01)
     chain.read_versions.clear()
-    assert await chain.score_delta(auditor, sum(deltas[:30]), recipe) == 0
+    assert await chain.score_delta(auditor, sum(deltas[:30])) == 0
     assert chain.read_versions == []
-    assert await chain.score_delta(auditor, chain.draw_delta(), recipe) > 0
+    assert await chain.score_delta(auditor, chain.draw_delta()) > 0
 
 
 async def test_history_keeps_only_the_newest_directions(chain, monkeypatch):
@@ -44,10 +41,19 @@ async def test_history_keeps_only_the_newest_directions(chain, monkeypatch):
     deltas, auditor = chain.append_versions(100), await chain.start_auditor()
     with closing(sqlite3.connect(chain.path)) as database:
         query = (
-            "SELECT (SELECT count(DISTINCT version) FROM directions), count(signature) FROM deltas"
+            "SELECT (SELECT count(DISTINCT version) FROM directions WHERE version > 0), "
+            "count(signature) FROM deltas"
         )
         assert database.execute(query).fetchone() == (20, 100)
     assert await chain.score_delta(auditor, deltas[0]) == 0
+
+
+async def test_trend_of_expired_versions_is_not_paid(chain, monkeypatch):
+    monkeypatch.setattr(delta_history, "_KEPT_DIRECTION_COUNT", 20)
+    monkeypatch.setattr(delta_history, "_COMPARED_VERSION_COUNT", 16)
+    deltas, auditor = chain.append_versions(120), await chain.start_auditor()
+    assert await chain.score_delta(auditor, sum(deltas[:100])) == 0
+    assert await chain.score_delta(auditor, chain.draw_delta()) > 0
 
 
 @pytest.mark.parametrize(

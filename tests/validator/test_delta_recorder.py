@@ -1,4 +1,4 @@
-"""The history of deltas across outages of the archive, damage and an upgrade."""
+"""The history of deltas across outages of the archive, and damage."""
 
 import sqlite3
 from contextlib import closing
@@ -11,7 +11,6 @@ from mirelay.client.errors import NetworkUnavailableError
 from mirelay.ledger import lineage
 from mirelay.tasks.metric.factor import create_diagonal_factor
 from mirelay.tasks.metric.metric import Metric, TensorMetric
-from mirelay.validation.delta_history import WHITENED_POWER, DeltaHistory
 from tests.support.validator import audits as shared_audits
 from tests.validator.random_chain import RandomChain
 
@@ -157,39 +156,6 @@ async def test_damaged_row_sets_no_score_and_is_rebuilt(chain, statement):
     with pytest.raises(OSError, match=r"is damaged|lacks a version"):
         await chain.score_delta(auditor, chain.draw_delta())
     assert await chain.score_delta(auditor, deltas[1]) == 0
-
-
-def write_legacy_history(chain, deltas, zero_versions):
-    """Write the tables of release 0.4.0."""
-    history = DeltaHistory(len(deltas[0]), 7)
-    with closing(sqlite3.connect(chain.path.with_name("deltas.sqlite"))) as database, database:
-        database.execute("CREATE TABLE seeds AS SELECT 0 AS id, 7 AS seed")
-        database.execute(
-            "CREATE TABLE deltas "
-            "(version INTEGER PRIMARY KEY, weights_hash, is_undone, signature, direction)"
-        )
-        for record, delta in zip(chain.state.versions[1:], deltas, strict=True):
-            stored = delta * np.float32(record.version not in zero_versions)
-            direction = history.create_sketch(chain.metric, stored).directions[WHITENED_POWER]
-            values = history.create_signature(stored), direction.astype(np.float16).tobytes()
-            database.execute(
-                "INSERT INTO deltas VALUES (?, ?, 0, ?, ?)",
-                (record.version, record.weights_hash, *values),
-            )
-
-
-async def test_zero_rows_of_release_0_4_are_repaired_and_the_others_are_kept(chain):
-    deltas = chain.append_versions(40)
-    write_legacy_history(chain, deltas, zero_versions=range(10, 13))
-    chain.lost_versions, chain.archived_count = range(1, 8), 8
-    auditor = await chain.start_auditor()
-    assert set(chain.read_versions) == {9, 10, 11, 12}
-    assert not chain.path.with_name("deltas.sqlite").exists()
-    for index in 2, 10, 20:
-        assert await chain.score_delta(auditor, deltas[index]) == 0
-    chain.lost_versions = ()
-    assert not await chain.recorder.retry_versions(40, chain.metric)
-    assert set(chain.read_versions) >= set(range(41))
 
 
 @pytest.mark.parametrize(

@@ -11,10 +11,10 @@ async def test_gradient_is_refreshed_at_growing_intervals(monkeypatch):
 
     monkeypatch.setattr(
         "mirelay.validator.gradients.compute_secret_gradient",
-        lambda *arguments, example_count: versions.append(arguments[-1]) or gradient,
+        lambda *arguments: versions.append(arguments[-1]) or gradient,
     )
     worker = Mock(secret_data=range(1024), run_function=AsyncMock(side_effect=lambda item: item()))
-    cache = GradientCache(AsyncMock(list_lineage=list_lineage), AsyncMock(return_value=0))
+    cache = GradientCache(AsyncMock(list_lineage=list_lineage))
     for version in range(100):
         await cache.refresh_gradient(worker, version)
     assert versions == [0, 2, 4, 8, 16, 24, 32, 40, 48, 56, 64, 72, 81, 91]

@@ -6,30 +6,25 @@ import torch
 
 from mirelay.tasks.metric.factor import create_diagonal_factor
 from mirelay.tasks.metric.metric import Metric, TensorMetric
-from mirelay.tasks.training.recipe import RecipeSettings
 from tests.support.validator import audits as shared_audits
 
 chain = shared_audits.chain
 
 
-@pytest.mark.parametrize(("optimizer", "scored_power"), [("muon", -1), ("adamw", 0)])
 @pytest.mark.parametrize("is_reverted", [False, True])
-async def test_product_of_public_deltas_and_the_metric_is_not_paid(
-    chain, optimizer, scored_power, is_reverted
-):
+async def test_product_of_public_deltas_and_the_metric_is_not_paid(chain, is_reverted):
     curvatures = np.logspace(-1.5, 1.5, len(chain.draw_delta()), dtype=np.float32)
     curvatures[0] = 1
     columns = create_diagonal_factor(torch.from_numpy(curvatures))
     chain.metric = Metric(chain.runner.manifest, {"weight": TensorMetric(columns=columns)})
-    recipe = RecipeSettings(optimizer=optimizer, learning_rate=0.01)
     deltas = [chain.draw_delta(0.2) for _ in range(50)]
     for delta in deltas:
         chain.append_delta(delta)
     if is_reverted:
         chain.revert_version(2)
     auditor = await chain.start_auditor()
-    honest_score = await chain.score_delta(auditor, chain.draw_delta(0.2), recipe)
-    for index, power in enumerate([-1, -0.5, -0.25, 0.25, 0.5]):
+    honest_score = await chain.score_delta(auditor, chain.draw_delta(0.2))
+    for index, power in enumerate([-1.5, -1, -0.75, -0.5, -0.25, 0.25, 0.5, 1]):
         first, second, third, fourth = deltas[4 * index :][:4]
         padding = chain.draw_delta(0) * curvatures**-0.5
         padding -= padding.mean()
@@ -38,5 +33,5 @@ async def test_product_of_public_deltas_and_the_metric_is_not_paid(
             (second + third + fourth) * curvatures**power + padding,
         ):
             scored[0] = 1
-            score = await chain.score_delta(auditor, scored * curvatures**-scored_power, recipe)
+            score = await chain.score_delta(auditor, scored * curvatures**0.5)
             assert score < honest_score / 5, power

@@ -72,7 +72,7 @@ def _list_payment_terms(report: ReadinessReport) -> list[str]:
         describe_pay(report.pay, report.pay_outlook),
         *([describe_pay_forecast(report.pay_forecast)] if report.pay_forecast else []),
         "The reward grows with the number of new examples in your turn, relative to recent turns. "
-        "A small or narrow dataset earns less, and can earn 0.",
+        "A small dataset earns less. One of a single class earns little, and can earn 0.",
         "A turn that you stop, that goes offline, that fails its self-check or that is refused "
         "costs nothing. After two of those in a row, the deposit returns later, and others "
         "get their turns first.",

@@ -82,13 +82,13 @@ def format_stall(stall: Stall) -> str:
 
 def describe_pay(pay: PaySummary, outlook: PayOutlook | None) -> str:
     if not pay.settled_count:
-        return "No turn is settled yet. The mean reward is about a fifth of the maximum."
+        return "No turn is settled yet. An ordinary turn earns about a fifth of the maximum."
     text = (
         f"Of this network's last {pay.settled_count} turns, {pay.paid_count} were paid, with a "
         f"mean reward of {pay.rewards / max(pay.paid_count, 1):,.1f}, "
         f"and {pay.forfeit_count} lost the deposit."
     )
-    return f"{text} {describe_pay_outlook(outlook)}" if outlook else text
+    return f"{text} {describe_pay_outlook(outlook)}"
 
 
 def describe_pay_forecast(forecast: PayForecast) -> str:

@@ -19,6 +19,7 @@ from mirelay.protocol.entries import LedgerEntry
 from mirelay.protocol.errors import ErrorBody, ErrorCode, RequestError
 from mirelay.protocol.evaluations import is_evaluated_version
 from mirelay.protocol.network import Genesis, Member, Parameters, RecipeRecord, Role
+from mirelay.protocol.pay import Cohort
 from mirelay.protocol.records import (
     Archive,
     Challenge,
@@ -52,6 +53,7 @@ class LedgerState(Struct, kw_only=True):
     metric_revision: int = 0  # Counts the steering revisions that changed the metric.
     members: dict[tuple[Role, int], Member]
     secret_data_hashes: list[str]  # The last one is in use.
+    cohort: Cohort = field(default_factory=Cohort)
     index: int = 1
     time_ms: int = 0
     pause_reason: str | None = None
@@ -379,6 +381,7 @@ class LedgerState(Struct, kw_only=True):
                 self.evaluation_breaks += [item.version for item in self.evaluations[-1:]]
                 if self.unevaluated_version is not None:  # Its job can end on either dataset.
                     self.evaluation_breaks.append(self.unevaluated_version)
+                self.cohort = Cohort()
             case events.EnrollmentChanged():
                 self.enrollment = event.enrollment
                 self.enrollment_revision += 1
@@ -418,6 +421,7 @@ class LedgerState(Struct, kw_only=True):
                 self.bias_refit = (event.bias_refit or None) if is_current else None
             case events.TurnAudited():
                 self._advance_turn(event.turn_id, event, audit=event.audit)
+                self.cohort = event.audit.cohort or self.cohort
                 self._discard_unscored_turn(event.turn_id)
             case events.ChallengeOpened(challenge=challenge):
                 self._open_challenge(challenge)

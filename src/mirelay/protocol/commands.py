@@ -20,6 +20,7 @@ from mirelay.protocol.types import (
     Hash,
     Identifier,
     Message,
+    Micros,
     MirrorUrl,
     Natural,
     Positive,
@@ -132,10 +133,12 @@ class ReportGate(_Request, frozen=True, tag="report_gate"):
 class ReportAudit(_Request, frozen=True, tag="report_audit"):
     turn_id: Natural
     subject_hash: Hash
-    score_micros: Natural  # See docs/pay.md.
+    score_micros: Micros  # See docs/pay.md.
     example_count: Natural = 0  # The secret examples behind the score.
     delta_signature: EncryptedSignature | msgspec.UnsetType = msgspec.UNSET  # From rules 5 on.
-    size_percent: Natural | msgspec.UnsetType = msgspec.UNSET  # Scales the reward. From rules 5 on.
+    size_percent: Natural = 100
+    agreement_percent: Natural = 100
+    density_percent: Natural = 100
 
 
 class ReportChallenge(_Request, frozen=True, tag="report_challenge"):

@@ -5,6 +5,7 @@ from enum import StrEnum
 from msgspec import UNSET, UnsetType
 
 from mirelay.protocol.errors import ErrorBody
+from mirelay.protocol.pay import Cohort
 from mirelay.protocol.reasons import Reason, Reasons
 from mirelay.protocol.types import (
     BlobReference,
@@ -84,6 +85,9 @@ class Audit(Message, frozen=True):
     example_count: int | UnsetType = UNSET  # Absent before rules version 4.
     delta_signature: str | UnsetType = UNSET  # Only validators can decrypt it. From rules 5 on.
     size_percent: int | UnsetType = UNSET  # From rules 5 on.
+    agreement_percent: int | UnsetType = UNSET  # This and the rest are from rules 6 on.
+    density_percent: int | UnsetType = UNSET
+    cohort: Cohort | UnsetType = UNSET  # With this turn.
 
 
 class Evaluation(Message, frozen=True):

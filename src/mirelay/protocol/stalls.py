@@ -7,6 +7,7 @@ from collections.abc import Iterator, Sequence
 from enum import StrEnum
 
 from mirelay.protocol.api import NetworkStatus, ReplicaStatus, SchedulerStatus
+from mirelay.protocol.pay import describe_pay_outlook
 from mirelay.protocol.types import Message
 
 
@@ -105,6 +106,8 @@ def _check_assignment(status: NetworkStatus, scheduler: SchedulerStatus) -> Iter
         yield Stall("closed", scope, f"The network is closed. {status.close_reason}".strip())
     if is_open and status.pause_reason is not None:
         yield Stall("paused", scope, f"Paused. {status.pause_reason}")
+    if is_open and status.pay and status.pay.is_suspended:
+        yield Stall("no_gain", scope, describe_pay_outlook(status.pay))
     if is_open and parameters.max_version is not None and status.version >= parameters.max_version:
         yield Stall("max_version", scope, f"The chain has max_version={parameters.max_version}.")
     if is_open and pool < parameters.max_reward:

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+import torch
 
 from mirelay.tasks.metric.metric import Metric
 from mirelay.weights.model_weights import FloatArray
@@ -20,6 +21,8 @@ FILTERED_POWER, WHITENED_POWER = -0.5, 0.5
 
 _COMPARED_VERSION_COUNT = 448  # Turns apply little of the flat directions, which stay downhill.
 _KEPT_DIRECTION_COUNT = 512  # Each has 131 kB. An older one is recomputed if it is undone.
+_SUMS_PER_DOUBLING = 16  # Of the version. Older directions are kept only in these sums.
+_SEARCHED_VERSION_COUNT = 65_536  # For a copy, by signature. That takes under a second.
 _SKETCH_SIZE = 16384
 _SIGNATURE_BIT_COUNT = 512
 _PARAMETERS_PER_DIRECTION = 16  # A longer basis would span every delta of a very small model.
@@ -109,20 +112,22 @@ class DeltaHistory:
 
     def add_sketch(self, version: int, sketch: Sketch) -> None:
         for power, direction in sketch.directions.items():
-            data = direction.astype(np.float16).tobytes()
-            self._database.execute(
-                "INSERT OR REPLACE INTO directions VALUES (?, ?, ?, ?)",
-                (version, power, self._compute_checksum((version, power), data), data),
-            )
+            self._store_direction(version, power, direction)
         self._database.execute(
             "UPDATE deltas SET signature = ?, checksum = ? + is_undone WHERE version = ?",
             (sketch.signature, self._compute_checksum(version, sketch.signature), version),
         )
-        self._database.execute(
-            "DELETE FROM directions WHERE version <= ? "
+        expired = self._list_versions(
+            "SELECT DISTINCT version FROM directions WHERE version BETWEEN 1 AND ? "
             "AND version NOT IN (SELECT version FROM deltas WHERE is_undone = 1)",
             (version - self.audit_lag - _KEPT_DIRECTION_COUNT,),
         )
+        for item, direction in self.load_directions(expired, 0.0).items():
+            key = -1 - int(_SUMS_PER_DOUBLING * math.log2(item))
+            self._store_direction(
+                key, 0.0, direction + self.load_directions([key], 0.0).get(key, 0)
+            )
+        self._database.executemany("DELETE FROM directions WHERE version = ?", zip(expired))
 
     def mark_undone(self, first_version: int, last_version: int, undoing_version: int) -> None:
         """An undone delta keeps its pay, and it can improve the model again at any later time."""
@@ -175,11 +180,13 @@ class DeltaHistory:
         return {version: cosine for cosine, version in heapq.nlargest(count, cosines)}
 
     def estimate_max_cosine(self, signature: bytes, parent_version: int) -> float:
-        """Return the largest absolute Euclidean cosine with any power of any earlier delta."""
-        query = "SELECT count(*) = ifnull(max(version), 0) FROM deltas"
-        if self._database.execute(query).fetchone() != (1,):
+        """Return the largest absolute Euclidean cosine with any power of a searched delta."""
+        start = max(parent_version - _SEARCHED_VERSION_COUNT, 0)
+        query = "SELECT count(*) + ?1 = ifnull(max(version), ?1) FROM deltas WHERE version > ?1"
+        if self._database.execute(query, (start,)).fetchone() != (1,):
             raise sqlite3.DatabaseError("the table deltas lacks a version")
-        return max(self._estimate_cosines(signature, parent_version, "TRUE"), default=(0.0, 0))[0]
+        cosines = self._estimate_cosines(signature, parent_version, f"version > {start}")
+        return max(cosines, default=(0.0, 0))[0]
 
     def load_directions(self, versions: Iterable[int], power: float) -> dict[int, FloatArray]:
         """Return the stored ones, by version."""
@@ -192,8 +199,26 @@ class DeltaHistory:
             for checksum, data in self._database.execute(query, (version, power)).fetchall():
                 if checksum != self._compute_checksum((version, power), data):
                     raise sqlite3.DatabaseError(f"a direction of version {version} is damaged")
-                directions[version] = np.frombuffer(data, np.float16).astype(np.float32)
+                values = torch.frombuffer(bytearray(data), dtype=torch.float16)
+                directions[version] = values.float().numpy()  # NumPy converts 10 times slower.
         return directions
+
+    def load_older_directions(self, parent_version: int) -> list[FloatArray]:
+        """Return vectors that span any long trend before the recent versions. Most are sums."""
+        keys = self._list_versions(
+            "SELECT DISTINCT version FROM directions WHERE version <= ? "
+            "AND version NOT IN (SELECT version FROM deltas WHERE is_undone = 1)",
+            (max(parent_version - _COMPARED_VERSION_COUNT, 0),),
+        )
+        return list(self.load_directions(keys[: self.max_basis_size], 0.0).values())
+
+    def _store_direction(self, version: int, power: float, direction: FloatArray) -> None:
+        """A negative `version` is the key of a sum."""
+        data = direction.astype(np.float16).tobytes()
+        self._database.execute(
+            "INSERT OR REPLACE INTO directions VALUES (?, ?, ?, ?)",
+            (version, power, self._compute_checksum((version, power), data), data),
+        )
 
     def _estimate_cosines(
         self, signature: bytes, parent_version: int, condition: str

@@ -1,46 +1,39 @@
-"""Scores a turn by the slope of the secret loss along the new part of its delta.
+"""Grades a turn by the gain from the new part of its delta, and by its evidence of real examples.
 
-journal/pay-score.md compares the alternatives.
+journal/lasting-pay.md compares the alternatives.
 """
 
 import dataclasses
 import math
-from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 import torch
+from torch import Tensor
 from torch.utils.dlpack import from_dlpack
 
-from mirelay.protocol.pay import LEVEL_MICROS, convert_to_score_micros
+from mirelay.protocol.pay import Grade, convert_to_level
 from mirelay.tasks.metric.metric import Metric
-from mirelay.tasks.task import Dataset, Indices, LossFunction
-from mirelay.tasks.training.optimizers import needs_filtered_score
-from mirelay.tasks.training.recipe import RecipeSettings
-from mirelay.tasks.training.runner import Losses, ModelRunner
-from mirelay.validation.delta_history import (
-    FILTERED_POWER,
-    METRIC_POWERS,
-    WHITENED_POWER,
-    DeltaHistory,
-)
-from mirelay.validation.public_checks import interpolate_weights
-from mirelay.validation.public_limits import GateLimits
-from mirelay.validation.secret_gradient import SecretGradient, compute_secret_gradient
-from mirelay.validation.secret_sample import evaluate_parts
+from mirelay.tasks.task import Dataset
+from mirelay.tasks.training.logits import transform_logits
+from mirelay.tasks.training.runner import ModelRunner
+from mirelay.validation.delta_history import METRIC_POWERS, DeltaHistory
+from mirelay.validation.secret_gradient import SecretGradient
+from mirelay.weights.manifest import Manifest, TensorRole
 from mirelay.weights.model_weights import FloatArray, Weights
 
-_SAMPLE_SIZE = 64
+_HALF_SAMPLE_SIZE = 64
+_COLUMN_COUNT = 32  # Of each row of logits, the highest at the anchor.
+_TEMPERATURE = 2  # Of their weights. At 1, the few uncertain examples would dominate.
+_CENTERING_COUNT = 3
+_STEP_NORM_RATIO = 0.5  # To the reference norm. Rounding to bfloat16 hides much smaller steps.
+_MIN_AGREEMENT = 0.15  # Where honest turns have none, its noise must not decide pay.
+_STEPS_PER_DOUBLING = 8
+
 _RECENT_VERSION_COUNT, _MAX_RELATED_COUNT = 16, 512
 _MIN_SKETCH_DEVIATIONS = 4.0  # Of the cosine of a further direction. Each adds error to a score.
 _RIDGE = 0.001  # Added to the Gram matrix of unit deltas, which may be linearly dependent.
-_MAX_COSINE, _MAX_SPAN_COSINE = 0.85, 0.95
-_MAX_FILTERED_SPAN_COSINE = 0.6  # Sketches in an earlier metric explain less of an old sum.
-_MIN_DEVIATION_SHARE = 0.5  # Of the reference turn's. A smaller one lowers the score in proportion.
-_PARENT_STANDARD_ERRORS = 1.5
-_MIN_OWN_EXAMPLE_COUNT, _OWN_ANCHOR_SHARE = 1024, 0.25
-_CONCLUSIVE_SCORE_MICROS = 7 * LEVEL_MICROS  # Noise reaches it in 0.1% of the turns.
-_MIN_SIZE_RATIO, _MAX_SIZE_RATIO = 1 / 64, 8
+_MAX_COSINE, _MAX_REPEATED_SHARE = 0.85, 0.9
 
 
 class Measurement(NamedTuple):
@@ -48,198 +41,200 @@ class Measurement(NamedTuple):
 
     cosine: float
     """The largest with any earlier delta, times any stored power of the metric."""
-    span_cosine: float
-    """With the span of the recent and the undone ones."""
+    repeated_share: float
+    """Of the delta's squared norm, in the span of the earlier deltas."""
     slope: float
-    repeated_slope: float
-    """Along the projection of the delta on that span, and on the related directions."""
-    projection_error: float
-    parent_slope: float
-    deviation: float
-    """Of one example's slope at the anchor. The next two are at a parent, where it is larger."""
-    parent_deviation: float
-    reference_deviation: float
-    example_count: int
-    max_span_cosine: float = _MAX_SPAN_COSINE
-    norm_ratio: float = 1.0
-    """Of the delta to the reference turn's."""
+    """Along the remainder."""
+    standard_error: float
+    agreement: float
+    """The cosine of the changes that the model's two halves cause in the secret outputs."""
+    density: float
+    """The size of their sum, relative to that for a natural gradient step of the same norm."""
+    norm_ratio: float
+    """To the reference turn's."""
 
-    def compute_size_percent(self) -> int:
-        """Return how much the delta changes the losses, in percent of the reference turn.
+    def compute_grade(self) -> Grade:
+        size_percent = round(100 * self.norm_ratio)
+        is_new = self.cosine < _MAX_COSINE and self.repeated_share < _MAX_REPEATED_SHARE
+        if not (is_new and self.standard_error > 0):
+            return Grade(0, size_percent, 0, 0)
+        novelty = (1 - self.repeated_share) ** 2
+        return Grade(
+            convert_to_level(self.slope / self.standard_error),
+            size_percent,
+            _round_percent(novelty * max(_MIN_AGREEMENT, self.agreement)),
+            _round_percent(self.density),
+        )
 
-        It is rounded to a power of sqrt(2), which bounds what it reveals of the secret examples.
+
+class _Response(NamedTuple):
+    losses: Tensor  # The change in each example's.
+    outputs: Tensor  # The weighted change in the logits, or in the losses of a task without any.
+
+
+class TurnScorer:
+    """Serves all turns that share `gradient` and `metric`, with two forward passes for each."""
+
+    def __init__(
+        self,
+        runner: ModelRunner,
+        secret_data: Dataset,
+        gradient: SecretGradient,
+        metric: Metric,
+        reference_norm: float,
+        generator: np.random.Generator,
+    ) -> None:
+        self.gradient, self.metric = gradient, metric
+        self._runner, self._secret_data = runner, secret_data
+        self._step_norm = _STEP_NORM_RATIO * reference_norm
+        self._seed = int(generator.integers(1 << 62))
+        # The few examples that a good model gets wrong have most of the variance, and a plain
+        # sample can miss all of them (journal/bugs/F1250-standard-error-of-rare-errors.md).
+        hardest, others = np.split(gradient.indices, [_HALF_SAMPLE_SIZE])
+        self._indices = np.append(hardest, generator.permutation(others)[:_HALF_SAMPLE_SIZE])
+        self._counts = np.repeat([len(hardest), len(others)], _HALF_SAMPLE_SIZE)
+        self._columns: list[Tensor] = []  # For each cross-entropy that the task computes.
+        self._losses, self._outputs = self._evaluate_weights(gradient.anchor)
+        self._weights = (self._outputs / _TEMPERATURE).softmax(dim=1)
+        # A new metric changes the response to every delta, by up to a half.
+        step = self._filter_delta(metric.multiply_vector(gradient.calibrated, -1).numpy())
+        self._unit_size = float(self._measure_response(step).outputs.norm())
+
+    def is_current(self, gradient: SecretGradient, metric: Metric) -> bool:
+        return gradient is self.gradient and metric is self.metric
+
+    def measure_turn(
+        self, history: DeltaHistory, parent_version: int, delta: FloatArray, reference_norm: float
+    ) -> Measurement:
+        """`history` must have every version up to `parent_version`, and is not modified."""
+        signature, sketch = history.create_signature(delta), history.project_vector(delta)
+        repeated = _project_on_span(_load_basis(history, sketch, signature, parent_version), sketch)
+        repeated_share = (_compute_norm(repeated) / (_compute_norm(sketch) or 1)) ** 2
+        repeated *= self._step_norm / (_compute_norm(delta) or 1)  # Now a part of `step`.
+        whitened = history.project_gradient(self.metric, self.gradient.calibrated)
+        collision_rate = 1 / len(whitened) - 1 / len(delta)
+        projection_error = _compute_norm(repeated) * _compute_norm(whitened) * collision_rate**0.5
+        agreement, response = self._measure_halves(step := self._filter_delta(delta))
+        variance = np.cov(response.losses.numpy(), aweights=self._counts)
+        sampling_error = math.sqrt(variance / self.gradient.example_count)
+        return Measurement(
+            cosine=history.estimate_max_cosine(signature, parent_version),
+            repeated_share=repeated_share,
+            slope=float(whitened @ repeated) - float(self.gradient.calibrated @ step),
+            standard_error=sampling_error and math.hypot(sampling_error, projection_error),
+            agreement=agreement,
+            density=float(response.outputs.norm()) / (self._unit_size or 1),
+            norm_ratio=self.metric.compute_norm(from_dlpack(delta)) / reference_norm,
+        )
+
+    def _filter_delta(self, delta: FloatArray) -> FloatArray:
+        """Return the step whose whitened form is parallel to `delta`.
+
+        That damps the steep directions, which all turns share and the codec fills with noise.
         """
-        ratio = self.parent_deviation / self.reference_deviation if self.reference_deviation else 1
-        if not ratio >= _MIN_SIZE_RATIO:  # Also NaN.
-            return 0
-        return round(100 * math.sqrt(2) ** round(2 * math.log2(min(ratio, _MAX_SIZE_RATIO))))
+        step = self.metric.multiply_vector(delta, -0.5)
+        return step.mul_(self._step_norm / (_compute_norm(delta) or 1)).numpy()
 
-    def compute_score_micros(self, *, includes_size: bool = False) -> int:
-        """A small size lowers the score only as far as the delta's norm does not explain it.
+    def _measure_halves(self, step: FloatArray) -> tuple[float, _Response]:
+        """Training moves all layers toward the same outputs. Noise of any shape does not."""
+        if not (boundary := _find_middle_boundary(self.gradient.anchor.manifest)):
+            return 1.0, self._measure_response(step)
+        first = self._measure_response(step, slice(boundary))
+        second = self._measure_response(step, slice(boundary, None))
+        agreement = torch.cosine_similarity(first.outputs, second.outputs, dim=0, eps=1e-30)
+        return float(agreement), _Response(*map(torch.add, first, second))
 
-        Otherwise short turns would score like noise, and the ledger would suspend pay.
-        """
-        error = math.hypot(self.deviation / math.sqrt(self.example_count), self.projection_error)
-        is_new = self.cosine < _MAX_COSINE and self.span_cosine < self.max_span_cosine
-        if not (is_new and self.deviation > 0):
-            return 0
-        # The gradient predates the latest turns, so it also favours any imitation of their effect.
-        margin = _PARENT_STANDARD_ERRORS * self.parent_deviation / math.sqrt(_SAMPLE_SIZE)
-        slope = min(self.slope - self.repeated_slope, self.parent_slope + margin)
-        share = _MIN_DEVIATION_SHARE * (1 if includes_size else min(self.norm_ratio, 1))
-        if self.parent_deviation < (minimum := share * self.reference_deviation):
-            slope *= self.parent_deviation / minimum
-        return convert_to_score_micros(slope / error)
-
-
-def measure_turn(
-    runner: ModelRunner,
-    secret_data: Dataset,
-    history: DeltaHistory,
-    *,
-    limits: GateLimits,
-    metric: Metric,
-    gradient: SecretGradient,
-    parent_version: int,
-    parent: Weights,
-    child: Weights,
-    generator: np.random.Generator,
-    recipe: RecipeSettings | None = None,
-) -> Measurement:
-    """`history` must have every version up to `parent_version`, and is not modified.
-
-    Long turns of a `recipe` without preconditioning soon outdate `gradient`, so they get their own.
-    If pay requires many more examples, a slope that is already conclusive is extrapolated to them.
-    """
-    arguments = runner, secret_data, history, limits, metric, parent_version, parent, child
-    measure_delta = partial(_measure_delta, *arguments, generator, recipe)
-    turn_size = limits.step_count * recipe.batch_size if recipe else 0
-    if recipe is None or recipe.is_preconditioned or turn_size < _MIN_OWN_EXAMPLE_COUNT:
-        return measure_delta(gradient)
-    anchor = interpolate_weights(parent, gradient.anchor, _OWN_ANCHOR_SHARE)
-    compute_gradient = partial(compute_secret_gradient, runner, anchor, secret_data, generator)
-    first_count = max(turn_size // 4, _MIN_OWN_EXAMPLE_COUNT)
-    count = min(max(first_count, gradient.min_example_count), gradient.example_count)
-    if 2 * first_count < count:
-        measurement = measure_delta(compute_gradient(example_count=first_count))
-        if measurement.compute_score_micros() >= _CONCLUSIVE_SCORE_MICROS:
-            return measurement._replace(example_count=count)
-    return measure_delta(compute_gradient(example_count=count))
-
-
-def _measure_delta(
-    runner: ModelRunner,
-    secret_data: Dataset,
-    history: DeltaHistory,
-    limits: GateLimits,
-    metric: Metric,
-    parent_version: int,
-    parent: Weights,
-    child: Weights,
-    generator: np.random.Generator,
-    recipe: RecipeSettings | None,
-    gradient: SecretGradient,
-) -> Measurement:
-    delta = child.parameters - parent.parameters
-    signature = history.create_signature(delta)
-    is_filtered = recipe is not None and needs_filtered_score(runner.task, recipe, metric.manifest)
-    delta = filter_delta(metric, delta) if is_filtered else delta
-    sketch = history.project_vector(metric.multiply_vector(delta, WHITENED_POWER).numpy())
-    basis, related = _load_bases(history, sketch, signature, parent_version, is_filtered)
-    span_norm = float(np.linalg.norm(_project_on_span(basis, sketch)))
-    repeated = _project_on_span(basis + related, sketch)
-    repeated_norm = float(np.linalg.norm(repeated))
-    whitened = history.project_gradient(metric, gradient.calibrated)
-    collision_rate = 1 / len(whitened) - 1 / len(delta)
-
-    def measure_slopes(origin: Weights, compute_losses: LossFunction, indices: Indices) -> Losses:
-        seed = int(generator.integers(1 << 62))
-
-        def compute_slopes(step: float, part: Indices) -> Losses:
-            masks, losses = torch.Generator(), []
-            for scale in np.float32(-step), np.float32(step):
-                masks.manual_seed(seed)
-                results = runner.map_batches(
-                    dataclasses.replace(origin, parameters=origin.parameters + scale * delta),
-                    runner.load_batches(secret_data, part),
-                    lambda model, batch: compute_losses(model, batch, masks),
-                )
-                losses.append(torch.cat(results).double())
-            return (losses[0] - losses[1]).nan_to_num(0, 0, 0).numpy()
-
-        # No gate has evaluated these weights, so their author can make the task raise on them.
+    def _measure_response(self, step: FloatArray, span: slice = slice(None)) -> _Response:
+        anchor = self.gradient.anchor
+        parameters = anchor.parameters.copy()
+        parameters[span] += step[span]
         try:
-            parts = evaluate_parts(partial(compute_slopes, 0.5), indices)
-        except Exception:  # noqa: BLE001 - Without the delta, an error is the validator's.
-            parts = evaluate_parts(partial(compute_slopes, 0.0), indices)
-        return np.concatenate([[0.0] if slopes is None else slopes for _, slopes in parts])
+            losses, outputs = self._evaluate_weights(
+                dataclasses.replace(anchor, parameters=parameters)
+            )
+            changes = (outputs - self._outputs).nan_to_num(0, 0, 0)
+        except Exception:  # noqa: BLE001 - No gate has seen these weights, so the task can raise.
+            self._evaluate_weights(anchor)  # If this raises too, the error is the validator's.
+            losses, changes = self._losses, torch.zeros_like(self._outputs)
+        changes = self._center_logits(changes) if self._columns else changes - changes.mean()
+        return _Response((losses - self._losses).nan_to_num(0, 0, 0), changes.flatten())
 
-    # The few examples that a good model gets wrong have most of the variance, and a plain sample
-    # can miss all of them (journal/bugs/F1250-standard-error-of-rare-errors.md).
-    hardest, others = np.split(gradient.indices, [_SAMPLE_SIZE])
-    indices = np.append(hardest, generator.permutation(others)[:_SAMPLE_SIZE])
-    slopes = measure_slopes(gradient.anchor, gradient.compute_losses, indices)
-    counts = np.repeat([len(hardest), len(others)], _SAMPLE_SIZE)
-    indices = generator.permutation(len(secret_data))[:_SAMPLE_SIZE]
-    parent_slopes = measure_slopes(parent, runner.task.compute_losses, indices)
-    # A Euclidean filter keeps the steep directions that all honest deltas share.
-    has_filtered_limit = is_filtered and not metric.is_euclidean
-    return Measurement(
-        cosine=history.estimate_max_cosine(signature, parent_version),
-        span_cosine=span_norm / (float(np.linalg.norm(sketch)) or 1),
-        slope=-float(gradient.calibrated @ delta),
-        repeated_slope=-float(whitened @ repeated),
-        projection_error=repeated_norm * math.sqrt(collision_rate * float(whitened @ whitened)),
-        parent_slope=float(parent_slopes.mean()),
-        deviation=math.sqrt(np.cov(slopes, aweights=counts)),
-        parent_deviation=float(parent_slopes.std()),
-        reference_deviation=limits.slope_deviation,
-        example_count=gradient.example_count,
-        max_span_cosine=_MAX_FILTERED_SPAN_COSINE if has_filtered_limit else _MAX_SPAN_COSINE,
-        norm_ratio=metric.compute_delta_norm(parent, child) / limits.reference_norm,
-    )
+    def _center_logits(self, changes: Tensor) -> Tensor:
+        """Remove each row's and each class's mean. Shifting a class needs no example."""
+        columns, weights = torch.cat(self._columns), self._weights.nan_to_num(0)
+        totals = columns.flatten().bincount(weights.flatten()).clamp(min=1e-30)
+        for _ in range(_CENTERING_COUNT):
+            changes = changes - (weights * changes).sum(dim=1, keepdim=True)
+            changes -= (columns.flatten().bincount((weights * changes).flatten()) / totals)[columns]
+        return changes * weights.sqrt()
+
+    def _evaluate_weights(self, weights: Weights) -> tuple[Tensor, Tensor]:
+        """Return the sample's losses and outputs. The first call selects the logits' columns."""
+        outputs: list[Tensor] = []
+
+        def record_logits(logits: Tensor, labels: Tensor) -> Tensor:
+            rows = logits[(labels >= 0) & (labels < logits.shape[1])]  # Not `ignore_index`.
+            if len(outputs) == len(self._columns):
+                ranks = torch.arange(_COLUMN_COUNT) % rows.shape[1]
+                self._columns.append(rows.topk(int(ranks.max()) + 1).indices.cpu()[:, ranks])
+            outputs.append(rows.gather(1, self._columns[len(outputs)].to(rows.device)).cpu())
+            return logits
+
+        compute_losses = transform_logits(self.gradient.compute_losses, record_logits)
+        masks = torch.Generator().manual_seed(self._seed)
+        results = self._runner.map_batches(
+            weights,
+            self._runner.load_batches(self._secret_data, self._indices),
+            lambda model, batch: compute_losses(model, batch, masks),
+        )
+        losses = torch.cat(results).double()
+        return losses, torch.cat(outputs).double() if outputs else losses[:, None]
 
 
-def filter_delta(metric: Metric, delta: FloatArray) -> FloatArray:
-    """Return `delta` times the inverse metric, with the norm of `delta`.
+def _find_middle_boundary(manifest: Manifest) -> int:
+    """Return the start of the matrix that best halves the parameters, or 0 with one matrix."""
+    specs, slices = manifest.get_specs(TensorRole.PARAMETER), manifest.parameter_slices
+    starts = sorted(slices[spec.name].start for spec in specs if len(spec.shape) > 1)
+    return min(starts[1:], key=lambda item: abs(2 * item - manifest.parameter_count), default=0)
 
-    A few steep directions, common to all turns, dominate a delta of SGD or Muon. The inverse
-    metric exposes what its examples add (journal/plateau-pay.md).
+
+def _load_basis(
+    history: DeltaHistory, sketch: FloatArray, signature: bytes, parent_version: int
+) -> list[FloatArray]:
+    """Return the directions of the recent and the undone deltas, and the sums of older ones.
+
+    Other powers of the metric count for the newest deltas, and where they correlate with `sketch`.
     """
-    direction, norm = metric.multiply_vector(delta, -1), metric.compute_norm(from_dlpack(delta))
-    return direction.mul_(norm / (metric.compute_norm(direction) or 1)).numpy()
-
-
-def _load_bases(
-    history: DeltaHistory,
-    sketch: FloatArray,
-    signature: bytes,
-    parent_version: int,
-    is_filtered: bool,
-) -> tuple[list[FloatArray], list[FloatArray]]:
-    """Return the scored directions of the recent and the undone deltas, and the related directions.
-
-    These are all powers of the newest deltas, and any other that correlates with `sketch`.
-    """
-    compared = history.list_recent_versions(parent_version)
-    newest = compared[:_RECENT_VERSION_COUNT]
-    undone = history.find_nearest_undone(signature, parent_version)
-    scored_power = FILTERED_POWER if is_filtered else WHITENED_POWER
-    scored_versions = {*(compared if is_filtered else newest), *undone}
-    min_product = _MIN_SKETCH_DEVIATIONS * float(np.linalg.norm(sketch)) / math.sqrt(len(sketch))
-    basis, related = [], []
-    for power in METRIC_POWERS:
-        for version, row in history.load_directions(sorted({*compared, *undone}), power).items():
-            if power == scored_power and version in scored_versions:
-                basis.append(row)
-            elif (product := abs(float(row @ sketch))) > min_product or version in newest:
-                related.append((product, row))
+    recent = history.list_recent_versions(parent_version)
+    versions = sorted({*recent, *history.find_nearest_undone(signature, parent_version)})
+    min_product = _MIN_SKETCH_DEVIATIONS * _compute_norm(sketch) / math.sqrt(len(sketch))
+    related = [
+        (product, row)
+        for power in filter(None, METRIC_POWERS)
+        for version, row in history.load_directions(versions, power).items()
+        if (product := abs(float(row @ sketch))) > min_product
+        or version in recent[:_RECENT_VERSION_COUNT]
+    ]
     related.sort(key=lambda item: -item[0])
-    return basis, [row for _, row in related[: min(history.max_basis_size, _MAX_RELATED_COUNT)]]
+    return [
+        *history.load_directions(versions, 0.0).values(),
+        *history.load_older_directions(parent_version),
+        *(row for _, row in related[: min(history.max_basis_size, _MAX_RELATED_COUNT)]),
+    ]
 
 
 def _project_on_span(rows: list[FloatArray], sketch: FloatArray) -> FloatArray:
     basis = np.array(rows, np.float32).reshape(-1, len(sketch))
     gram = basis @ basis.T + _RIDGE * np.eye(len(basis))
-    projection: FloatArray = np.linalg.solve(gram, basis @ sketch) @ basis
+    projection: FloatArray = np.linalg.solve(gram, basis @ sketch).astype(np.float32) @ basis
     return projection
+
+
+def _compute_norm(vector: FloatArray) -> float:
+    return float(np.linalg.norm(vector))
+
+
+def _round_percent(ratio: float) -> int:
+    """Round to a logarithmic scale, which bounds what `ratio` reveals of the secret examples."""
+    steps = round(_STEPS_PER_DOUBLING * math.log2(min(max(ratio, 0.01), 1e4)))
+    return round(100 * math.pow(2, steps / _STEPS_PER_DOUBLING))

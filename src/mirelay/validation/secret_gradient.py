@@ -35,17 +35,15 @@ class SecretGradient(NamedTuple):
     """Of its examples, by descending loss."""
     anchor: Weights
     compute_losses: LossFunction
-    min_example_count: int = 0
-    """What a score needs, according to the ledger. The dataset can have fewer."""
 
     @property
     def example_count(self) -> int:
         return len(self.indices)
 
 
-def count_gradient_examples(secret_data: Dataset, version: int, min_count: int = 0) -> int:
+def count_gradient_examples(secret_data: Dataset, version: int) -> int:
     """A later turn has a smaller benefit, so measuring it needs more examples."""
-    count = max(_BASE_EXAMPLE_COUNT, _EXAMPLES_PER_VERSION * version, min_count)
+    count = max(_BASE_EXAMPLE_COUNT, _EXAMPLES_PER_VERSION * version)
     return min(len(secret_data), count, MAX_GRADIENT_EXAMPLE_COUNT)
 
 

@@ -2,16 +2,14 @@
 
 import asyncio
 
-from msgspec.structs import replace
-
 from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.commands import ReportAudit
+from mirelay.protocol.pay import LEVEL_MICROS
 from mirelay.protocol.records import Turn
 from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.tasks.metric.metric import Metric
-from mirelay.tasks.training.recipe import RecipeSettings
 from mirelay.validation.public_limits import GateLimits
-from mirelay.validation.scoring import measure_turn
+from mirelay.validation.scoring import TurnScorer
 from mirelay.validation.secret_gradient import SecretGradient
 from mirelay.validation.shared_signatures import SharedSignature
 from mirelay.validator.delta_recorder import DeltaRecorder
@@ -31,6 +29,7 @@ class Auditor:
         # By version: its `weights_hash`, and its audit's `delta_signature` or "".
         self._signatures: dict[int, tuple[str, str]] = {}
         self._declined_turn_ids: set[int] = set()
+        self._scorer: TurnScorer | None = None
 
     async def check_history(self, turn: Turn, metric: Metric) -> None:
         """Raise `AuditDeclinedError` once for each turn, if an earlier delta cannot be read.
@@ -52,46 +51,38 @@ class Auditor:
         limits: GateLimits,
         metric: Metric,
         gradient: SecretGradient,
-        recipe: RecipeSettings | None = None,
     ) -> ReportAudit:
         """`versions` are the turn's parent and child."""
-        await self._recorder.prepare_audit(turn.parent_version, metric)
-        with self._recorder.open_history(metric) as history:
-            unread = [
-                item for item in history.list_unread_versions() if item <= turn.parent_version
-            ]
-            measurement = await worker.run_function(
-                measure_turn,
-                worker.runner,
-                worker.secret_data,
-                history,
-                limits=limits,
-                metric=metric,
-                gradient=gradient,
-                parent_version=turn.parent_version,
-                parent=versions[0],
-                child=versions[1],
-                generator=worker.create_generator("audit", turn.turn_id),
-                recipe=recipe,
+        version, delta = turn.parent_version, versions[1].parameters - versions[0].parameters
+        if not (self._scorer and self._scorer.is_current(gradient, metric)):
+            generator = worker.create_generator("audit", turn.turn_id)
+            arguments = gradient, metric, limits.reference_norm, generator
+            self._scorer = await worker.run_function(
+                TurnScorer, worker.runner, worker.secret_data, *arguments
             )
-        delta = versions[1].parameters - versions[0].parameters
+        await self._recorder.prepare_audit(version, metric)
+        with self._recorder.open_history(metric) as history:
+            unread = [item for item in history.list_unread_versions() if item <= version]
+            measurement = await worker.run_function(
+                self._scorer.measure_turn, history, version, delta, limits.reference_norm
+            )
         signature = await worker.run_function(
             SharedSignature, metric, delta, worker.create_generator
         )
         cosine = await worker.run_function(
             signature.estimate_max_cosine, await self._fetch_signatures(unread)
         )
-        measurement = measurement._replace(cosine=max(measurement.cosine, cosine))
-        score_micros = measurement.compute_score_micros(includes_size=turn.rules_version < 5)
-        subject_hash = compute_subject_hash(turn)
-        report = ReportAudit(turn.turn_id, subject_hash, score_micros, measurement.example_count)
-        if turn.rules_version < 5:
-            return report
-        report = replace(report, size_percent=measurement.compute_size_percent())
-        if turn.version_hash is None:
-            return report
-        encrypted_signature = signature.encrypt_signature(turn.version_hash)
-        return replace(report, delta_signature=encrypted_signature)
+        level, *percents = measurement._replace(
+            cosine=max(measurement.cosine, cosine)
+        ).compute_grade()
+        return ReportAudit(
+            turn.turn_id,
+            compute_subject_hash(turn),
+            level * LEVEL_MICROS,
+            gradient.example_count,
+            signature.encrypt_signature(turn.version_hash or ""),
+            *percents,
+        )
 
     async def _fetch_signatures(self, versions: list[int]) -> dict[str, str]:
         """Return the ledger's signatures of `versions`, by `weights_hash`. It needs no archive."""

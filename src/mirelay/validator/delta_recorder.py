@@ -15,7 +15,6 @@ from mirelay.protocol.records import Version
 from mirelay.tasks.metric.metric import Metric
 from mirelay.tasks.photos.cache import is_damage_error
 from mirelay.validation.delta_history import METRIC_POWERS, DeltaHistory
-from mirelay.validation.legacy_history import delete_database, import_legacy_history
 from mirelay.validation.undone_copies import list_baseline_versions
 from mirelay.validator.lost_versions import LostVersions
 from mirelay.validator.replay import VersionReplay
@@ -87,7 +86,7 @@ class DeltaRecorder:
         return True
 
     async def retry_versions(self, last_version: int, metric: Metric) -> bool:
-        """Read the skipped and the imported versions. No job waits. Return whether any remains."""
+        """Read the skipped versions. No job waits. Return whether any remains."""
         with self.open_history(metric) as history:
             versions = set(history.list_incomplete_versions(last_version, len(METRIC_POWERS)))
             pending = self._exclude_skipped(history.list_incomplete_versions(last_version))
@@ -106,7 +105,6 @@ class DeltaRecorder:
         history, count = self._history, metric.manifest.parameter_count
         try:
             if history is None:
-                import_legacy_history(self._path, count)
                 seed = int(self._generator.integers(1 << 63))
                 history = self._history = DeltaHistory(count, seed, self._path)
             yield history
@@ -114,7 +112,8 @@ class DeltaRecorder:
             # Another caller can have replaced `history`.
             if is_damage_error(error) and history is self._history:
                 self._history = None
-                delete_database(self._path)
+                for path in sorted(self._path.parent.glob(f"{self._path.name}*"), reverse=True):
+                    path.unlink(missing_ok=True)
             raise OSError(f"{self._path}: {error}") from error
 
     async def _index_versions(self, last_version: int, metric: Metric) -> None:

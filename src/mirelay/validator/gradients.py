@@ -2,14 +2,12 @@
 
 import asyncio
 from collections import deque
-from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 from mirelay.validation.secret_gradient import (
     SecretGradient,
     compute_gradient_interval,
     compute_secret_gradient,
-    count_gradient_examples,
 )
 from mirelay.validator.versions import VersionReader
 from mirelay.validator.worker import Worker
@@ -30,12 +28,7 @@ class _Entry:
 class GradientCache:
     """Each method receives the worker of its caller, whose secret dataset the result is from."""
 
-    def __init__(
-        self, reader: VersionReader, fetch_min_count: Callable[[int], Awaitable[int]]
-    ) -> None:
-        """`fetch_min_count` returns the number of examples that a version's children need."""
-        self._fetch_min_count = fetch_min_count
-        self._min_count = 0
+    def __init__(self, reader: VersionReader) -> None:
         self._reader = reader
         self._entries = deque[_Entry](maxlen=_MAX_GRADIENT_COUNT)
         self._lock = asyncio.Lock()
@@ -56,19 +49,14 @@ class GradientCache:
         return None
 
     async def get_audit_gradient(self, worker: Worker, version: int) -> SecretGradient:
-        self._min_count = min_count = await self._fetch_min_count(version)
         gradient = await self.find_gradient(worker, version, _AUDIT_INTERVAL_COUNT)
-        if gradient is None or self._is_too_small(worker, gradient):
-            gradient = await self.refresh_gradient(worker, version)
-        return gradient._replace(min_example_count=min_count)
+        return gradient or await self.refresh_gradient(worker, version)
 
     async def refresh_gradient(self, worker: Worker, version: int) -> SecretGradient:
         """Compute a gradient at `version`, unless one is less than an interval old."""
         async with self._lock:
-            gradient = await self.find_gradient(worker, version, 1)
-            if gradient and not self._is_too_small(worker, gradient):
+            if gradient := await self.find_gradient(worker, version, 1):
                 return gradient
-            self._min_count = min_count = await self._fetch_min_count(version)
             (record,) = await self._reader.list_lineage(version, 1)
             anchor = (await self._reader.get_average(version)).weights.copy()
 
@@ -79,7 +67,6 @@ class GradientCache:
                     worker.secret_data,
                     worker.create_generator("gradient", record.weights_hash),
                     version,
-                    example_count=count_gradient_examples(worker.secret_data, version, min_count),
                 )
                 return _Entry(worker.secret_data_hash, record.version, gradient, record.version)
 
@@ -89,7 +76,3 @@ class GradientCache:
     async def _is_ancestor(self, ancestor: int, version: int) -> bool:
         lineage = await self._reader.list_lineage(version, max(version - ancestor + 1, 1))
         return any(record.version == ancestor for record in lineage) or ancestor == version
-
-    def _is_too_small(self, worker: Worker, gradient: SecretGradient) -> bool:
-        """The ledger compares the scores of samples that differ by less than a third."""
-        return 3 * gradient.example_count <= 2 * min(self._min_count, len(worker.secret_data))

@@ -88,9 +88,8 @@ class JobRunner:
         await self._auditor.check_history(turn, (await self._terms.fetch_terms(turn)).metric)
         terms, limits, parent, child = await self._prepare_turn(turn)
         gradient = await self._gradients.get_audit_gradient(worker, version)
-        recipe, _ = terms.load_settings(worker.runner.task, version)
         return await self._auditor.audit_turn(
-            turn, worker, (parent, child), limits, terms.metric, gradient, recipe
+            turn, worker, (parent, child), limits, terms.metric, gradient
         )
 
     async def _confirm_finding(self, job: Job, challenge: Challenge) -> Reason | None:

@@ -7,7 +7,6 @@ import time
 from collections.abc import AsyncIterator, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, asynccontextmanager, contextmanager, nullcontext
-from functools import partial
 from pathlib import Path
 from typing import NoReturn, Protocol
 
@@ -49,7 +48,6 @@ from mirelay.validator.gradients import GradientCache
 from mirelay.validator.health import ValidatorHealth, check_disk
 from mirelay.validator.jobs import JobRunner
 from mirelay.validator.lost_versions import LostVersions
-from mirelay.validator.sample_size import fetch_min_example_count
 from mirelay.validator.secret_data import has_rotated_data
 from mirelay.validator.segments import SegmentPrefetcher
 from mirelay.validator.steering import SteeringRunner
@@ -172,9 +170,7 @@ class _Validator:
         client, segments = self._client, self._segments
         review_reader = self._create_reader("review-weights")
         terms = TermsReader(client, self._directory / "metrics", gate_worker.runner.manifest)
-        gradients = GradientCache(
-            self._create_reader("anchor-weights"), partial(fetch_min_example_count, client)
-        )
+        gradients = GradientCache(self._create_reader("anchor-weights"))
         gates = GateRunner(
             client,
             gate_worker,

@@ -2,6 +2,7 @@
 
 from mirelay.ledger import books
 from mirelay.ledger.rules.eligibility import require_deposit
+from mirelay.ledger.rules.pay_formula import has_measurable_gain
 from mirelay.ledger.rules.tickets import require_ticket
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol import commands, events
@@ -18,6 +19,8 @@ def find_assignment_blocker(state: LedgerState) -> str | None:
         return "The network is closed."
     if state.pause_reason is not None:
         return state.pause_reason
+    if not has_measurable_gain(state.cohort):
+        return "The validators can no longer measure a gain from recent turns."
     if pool < parameters.max_reward:
         return f"The reward pool has {pool} credits, and a turn reserves {parameters.max_reward}."
     if len(state.unaudited_turns) >= parameters.max_audit_backlog:

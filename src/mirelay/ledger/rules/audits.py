@@ -1,8 +1,6 @@
-"""The score of an accepted turn, and the reward that follows from it."""
+"""The grade of an accepted turn, and the reward that follows from it."""
 
-from msgspec import UNSET
-
-from mirelay.ledger.rules.pay_history import compute_reward
+from mirelay.ledger.rules.pay_history import compute_reward, create_grade, derive_turn_scale
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol import commands, events
 from mirelay.protocol.errors import ErrorCode, RequestError
@@ -18,9 +16,7 @@ def report_audit(
     require_subject(report.subject_hash, turn)
     if turn.audit is not None:
         raise RequestError(ErrorCode.STATE_CONFLICT, f"Turn {turn.turn_id} is already audited.")
-    for name in "delta_signature", "size_percent":
-        if getattr(report, name) is not UNSET and state.rules_version < 5:
-            raise RequestError(ErrorCode.MALFORMED_REQUEST, f"{name} requires rules_version=5.")
+    grade = create_grade(report)
     audit = Audit(
         validator_index,
         compute_reward(state, turn, report),
@@ -28,5 +24,8 @@ def report_audit(
         report.example_count,
         report.delta_signature,
         report.size_percent,
+        report.agreement_percent,
+        report.density_percent,
+        derive_turn_scale(state, turn, grade).update_cohort(state.cohort, grade),
     )
     return [events.TurnAudited(turn.turn_id, audit)]

@@ -30,6 +30,10 @@ _REMEDIES = {
     "closed": "Closing is final. Keep the replicas running for withdrawals and `network payouts`.",
     "paused": "Run `mirelay network resume`.",
     "max_version": "Raise it with `mirelay network set`, or run `mirelay network close`.",
+    "no_gain": (
+        "Run `mirelay network rotate-secret --append` with about four times as many examples. If "
+        "the model no longer improves, run `mirelay network close`."
+    ),
     "pool_empty": "Run `mirelay network fund AMOUNT`.",
     "no_validator": "Start one. If one runs, check its log and its link to the internal ports.",
     "undo_pending": (
@@ -204,17 +208,12 @@ def _check_pool(status: NetworkStatus) -> Iterator[Finding]:
 
 
 def _check_pay(outlook: PayOutlook | None) -> Iterator[Finding]:
-    if outlook is not None:
-        state = "suspended" if outlook.is_suspended else "uneven"
-        yield Finding(
-            f"pay_{state}",
-            False,
-            f"Pay is {state}, because {outlook.example_count:,} secret examples are too few to "
-            "distinguish recent turns from noise.",
-            "The next scores read more of the secret dataset, if it has more. Otherwise replace it "
-            f"with about {outlook.required_example_count:,} new examples, using "
-            "`mirelay network rotate-secret`. If the model no longer improves, close the network.",
+    if outlook and outlook.required_example_count and not outlook.is_suspended:
+        cause = (
+            f"Rewards are reduced, because {outlook.example_count:,} secret examples barely show "
+            "a gain from recent turns. Without one, assignment stops."
         )
+        yield Finding("gain_low", False, cause, _REMEDIES["no_gain"])
 
 
 def _check_validators(scheduler: SchedulerStatus, wall_time_s: float) -> Iterator[Finding]:

@@ -9,9 +9,15 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from mirelay.ledger.rules.pay_scale import PAY_HISTORY_LENGTH, derive_pay_scale
+from mirelay.ledger.rules.pay_formula import (
+    PAY_HISTORY_LENGTH,
+    count_history_versions,
+    derive_pay_scale,
+    has_measurable_gain,
+)
 from mirelay.operator.genesis.model import InitialModel
 from mirelay.protocol.network import Parameters
+from mirelay.protocol.pay import Cohort, Grade
 from mirelay.protocol.steering import Steering
 from mirelay.tasks.metric.blob import decode_metric, encode_metric
 from mirelay.tasks.metric.metric import Metric, create_euclidean_metric
@@ -36,7 +42,7 @@ from mirelay.validation.public_limits import (
     decode_limits,
 )
 from mirelay.validation.recent_copies import COPY_VERSION_COUNT, CopyDetector
-from mirelay.validation.scoring import measure_turn
+from mirelay.validation.scoring import TurnScorer
 from mirelay.validation.secret_gradient import (
     compute_gradient_interval,
     compute_secret_gradient,
@@ -54,7 +60,8 @@ class TurnResult(NamedTuple):
     outcome: str  # "accepted", "refused", or "withdrawn" after a failed self-check.
     reason: str | None = None
     credits: int = 0
-    score_micros: int = 0
+    grade: Grade | None = None
+    is_suspended: bool = False  # Whether a network would have stopped assigning turns.
     norm_ratio: float = 0.0  # To the reference norm.
     scale: float = 1.0  # The gate's.
     validation_s: float = 0.0  # CPU time.
@@ -91,8 +98,8 @@ class OfflineChain:
         self._samples = deque[FloatArray](maxlen=COPY_VERSION_COUNT)
         self._samples.append(self._copy_detector.sample_weights(model.weights))
         self._history = DeltaHistory(len(model.weights.parameters), seed)
-        self._scores_micros = deque[int](maxlen=PAY_HISTORY_LENGTH)
-        self._sizes_percent = deque[int](maxlen=PAY_HISTORY_LENGTH)
+        self._grades, self.cohort = deque[Grade](maxlen=PAY_HISTORY_LENGTH), Cohort()
+        self._scorer: TurnScorer | None = None
         self._refusal_count = self._failure_count = 0  # Of the head's children.
         blob, manifest = model.metric_blob, model.weights.manifest
         metric = decode_metric(blob, manifest) if blob else create_euclidean_metric(manifest)
@@ -199,29 +206,26 @@ class OfflineChain:
         return child, delta
 
     def _accept_child(self, child: Weights, result: TurnResult, is_probe: bool) -> TurnResult:
-        measurement = measure_turn(
-            self.runner,
-            self._secret_data,
-            self._history,
-            recipe=self.recipe,
-            limits=self.limits,
-            metric=self.metric,
-            gradient=self.gradient,
-            parent_version=self.head_version,
-            parent=self.versions[-1],
-            child=child,
-            generator=self._probe_generator if is_probe else self._generator,
+        version, norm = self.head_version, self.limits.reference_norm
+        if not (self._scorer and self._scorer.is_current(self.gradient, self.metric)):
+            generator = np.random.default_rng(self._gradient_version)
+            arguments = self.gradient, self.metric, norm, generator
+            self._scorer = TurnScorer(self.runner, self._secret_data, *arguments)
+        delta = child.parameters - self.versions[-1].parameters
+        grade = self._scorer.measure_turn(self._history, version, delta, norm).compute_grade()
+        recent = [*self._grades][: count_history_versions(version)]
+        scale = derive_pay_scale([grade, *recent], self.cohort, version)
+        result = result._replace(
+            credits=scale.compute_reward(self.parameters.max_reward, grade),
+            grade=grade,
+            is_suspended=not has_measurable_gain(self.cohort),
         )
-        score_micros = measurement.compute_score_micros()
-        size_percent = measurement.compute_size_percent()
-        scale = derive_pay_scale(list(self._scores_micros), list(self._sizes_percent))
-        reward = scale.compute_reward(self.parameters.max_reward, score_micros, size_percent)
         if not is_probe:
             self.append_version(child)
-            self._scores_micros.append(score_micros)
-            self._sizes_percent.append(size_percent)
+            self._grades.appendleft(grade)
+            self.cohort = scale.update_cohort(self.cohort, grade)
             self._run_periodic_jobs()
-        return result._replace(credits=reward, score_micros=score_micros)
+        return result
 
     def _run_periodic_jobs(self) -> None:
         terms, version = self._terms, self.head_version

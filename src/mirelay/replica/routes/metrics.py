@@ -94,7 +94,7 @@ def _list_ledger_gauges(state: LedgerState) -> _Gauges:
     yield "open_turns", "Turns that are not settled.", state.open_turn_count
     yield "open_challenges", "Challenges without a verdict.", len(state.open_challenges)
     required_count = outlook.required_example_count if (outlook := create_pay_outlook(state)) else 0
-    yield "required_secret_examples", "For even pay, or 0 while they suffice.", required_count
+    yield "required_secret_examples", "For full pay, or 0 while they suffice.", required_count
     yield "audit_backlog", "Accepted turns without an audit.", len(state.unaudited_turns)
     yield "max_audit_backlog", "Assignment stops at this backlog.", parameters.max_audit_backlog
     yield "max_reward_credits", "What a turn reserves from the pool.", parameters.max_reward

@@ -6,6 +6,7 @@ from mirelay.simulation.strategies import (
     adaptive,
     backdoor,
     buffer_poisoning,
+    forged_evidence,
     free_riding,
     hidden_damage,
     history_attacks,
@@ -21,6 +22,7 @@ from mirelay.tasks.training.runner import ModelRunner
 BUILT_IN_STRATEGIES: dict[str, Strategy] = {
     **free_riding.STRATEGIES,
     **history_attacks.STRATEGIES,
+    **forged_evidence.STRATEGIES,
     **unlabelled.STRATEGIES,
     **low_effort.STRATEGIES,
     **poisoning.STRATEGIES,

@@ -62,10 +62,10 @@ def _distill_average(context: StrategyContext) -> Weights:
     def compute_losses(model: nn.Module, batch: Batch, generator: Generator) -> Tensor:
         seed = int(torch.randint(1 << 62, (), generator=generator))
         with torch.no_grad():
-            targets = _compute_outputs(task, teacher_model, batch, seed)
+            targets = compute_outputs(task, teacher_model, batch, seed)
         if isinstance(task, AugmentingTask):
             batch = task.augment_batch(batch, generator, context.recipe.uses_strong_augmentation)
-        predictions = _compute_outputs(task, model, batch, seed)
+        predictions = compute_outputs(task, model, batch, seed)
         if isinstance(task, ClassifierTask):
             return functional.cross_entropy(predictions, targets.softmax(dim=1), reduction="none")
         return (predictions - targets).square().reshape(len(targets), -1).mean(dim=1)
@@ -77,7 +77,7 @@ def _distill_average(context: StrategyContext) -> Weights:
     return scale_delta(context, student, 1)
 
 
-def _compute_outputs(task: Task, model: nn.Module, batch: Batch, seed: int) -> Tensor:
+def compute_outputs(task: Task, model: nn.Module, batch: Batch, seed: int) -> Tensor:
     """Return the tensor that `model` returns inside the task's loss, or else the losses."""
     outputs: list[object] = []
     with model.register_forward_hook(lambda _module, _inputs, output: outputs.append(output)):

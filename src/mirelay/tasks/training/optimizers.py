@@ -4,7 +4,7 @@ import math
 
 import torch
 from torch import Tensor, nn
-from torch.optim import SGD, AdamW, Optimizer
+from torch.optim import AdamW, Optimizer
 
 from mirelay.tasks.compute.backend import Backend
 from mirelay.tasks.task import Task
@@ -48,13 +48,6 @@ def create_optimizer(
 def get_task_learning_rate(task: Task, manifest: Manifest) -> float:
     """Return the highest rate of the task's own optimizer."""
     return max(float(group["lr"]) for group in _inspect_optimizer(task, manifest).param_groups)
-
-
-def needs_filtered_score(task: Task, recipe: RecipeSettings, manifest: Manifest) -> bool:
-    """Return whether the audit scores a delta times the inverse metric (journal/plateau-pay.md)."""
-    if recipe.optimizer == "task":
-        return isinstance(_inspect_optimizer(task, manifest), SGD)
-    return recipe.optimizer == "muon"
 
 
 def _inspect_optimizer(task: Task, manifest: Manifest) -> Optimizer:
