@@ -217,6 +217,21 @@ def test_rewards_of_an_earlier_release_do_not_displace_a_voucher(driver):
     assert (list(row.vouchers.values()), row.rewards) == ([30], {})
 
 
+@pytest.mark.slow
+def test_row_of_many_rewards_survives_the_cell_limit_of_a_spreadsheet(driver):
+    History(driver, 0, "rewards")
+    driver.send(OPERATOR, commands.FundPool(1000 * MAX_REWARD))
+    for _ in range(1700):
+        earn_reward(driver)
+    backup, amount = list(driver.entries), earn_reward(driver)
+    driver.pay_due_rows()
+    (path,) = driver.payment_system.directory.iterdir()
+    path.write_bytes(b",".join(cell[:32_767] for cell in path.read_bytes().split(b",")))
+    driver.restore_backup(backup)
+    export = driver.export_batch()
+    assert (export.payments, export.overpaid_amounts, export.lost_reward_amount) == ([], {}, amount)
+
+
 @expect_failure("F2233: a row of 0.5.0 or earlier names no reward")
 def test_lost_reward_of_an_earlier_release_is_not_deducted(driver):
     history = History(driver, 0, "rewards")

@@ -4,6 +4,7 @@ A turn is identified by the entry that assigned it, since a restore can reuse it
 a turn again with another reward. A payment names a reward as TURN/REWARD.
 """
 
+import itertools
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 
@@ -11,6 +12,9 @@ from msgspec.structs import replace
 
 from mirelay.operator.payments.payout_files import REWARD_SEPARATOR, Payment, take_credits
 from mirelay.protocol import events
+
+# A spreadsheet truncates a cell at 32,767 characters, which would invalidate the row's checksum.
+_MAX_REWARDS_PER_ROW = 800
 
 
 class RewardFlows:
@@ -83,7 +87,10 @@ class RewardFlows:
                 results[reference][f"{turn}{REWARD_SEPARATOR}{self._rewards[turn]}"] += share
                 unpaid[turn] -= share
                 max_total -= share
-        return {reference: dict(names) for reference, names in results.items()}
+        return {
+            reference: dict(itertools.islice(names.items(), _MAX_REWARDS_PER_ROW))
+            for reference, names in results.items()
+        }
 
 
 def _sum_by_turn(payments: Sequence[Payment]) -> Counter[str]:
