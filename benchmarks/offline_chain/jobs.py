@@ -9,6 +9,8 @@ class Job(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True,
     seed: int = 0
     recipe: dict[str, Any] = {}
     """Fields of `RecipeSettings`."""
+    turn_count: int | None = None
+    """Of honest contributors, and so of the collections that are used. By default, all are."""
     export_directory: str | None = None
     """Receives the model as `mirelay model export` writes it, for `external_score`."""
 
@@ -24,8 +26,6 @@ class OperatorJob(PooledJob, frozen=True, kw_only=True, tag="operator"):
 class RelayJob(Job, frozen=True, kw_only=True, tag="relay"):
     parameters: dict[str, Any] = {}
     """Fields of the ledger's `Parameters`."""
-    turn_count: int | None = None
-    """Of honest contributors. By default, each collection has a turn."""
     cheaters: tuple[str, ...] = ()
     """These strategies take every tenth turn in rotation. `NAME@0.8` has 0.8 reference norms."""
     probes: tuple[str, ...] = ()

@@ -3,7 +3,7 @@
 import numpy as np
 
 from benchmarks.offline_chain.jobs import OperatorJob
-from benchmarks.offline_chain.workload import JoinedDataset
+from benchmarks.offline_chain.workload import JoinedDataset, select_collections
 from mirelay.operator.genesis.head import compute_features, fit_head
 from mirelay.tasks.metric.measurement import METRIC_EXAMPLE_COUNT, measure_metric
 from mirelay.tasks.training.bias_refit import find_head
@@ -17,7 +17,7 @@ _METRIC_STEP_SHARES = 0.04, 0.25
 def train_pooled(workload, job):
     """Train on shuffled examples with a linear warm-up and decay."""
     runner, weights = workload.runner, _fit_output_layer(workload)
-    collections = [] if isinstance(job, OperatorJob) else workload.collections
+    collections = [] if isinstance(job, OperatorJob) else select_collections(workload, job)
     dataset = JoinedDataset([workload.inputs.training_data, *collections])
     overrides = {"label_counts": [], "uses_training_loss": False} | job.recipe
     recipe = create_recipe(runner.task, overrides, is_pretrained=workload.inputs.is_pretrained)

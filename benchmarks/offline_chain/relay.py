@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from benchmarks.offline_chain.observation import ObservedChain
 from benchmarks.offline_chain.report import BLOCK_TURN_COUNT, HONEST_LABELS, describe_block
 from benchmarks.offline_chain.scoring import score_weights
-from benchmarks.offline_chain.workload import is_narrow
+from benchmarks.offline_chain.workload import is_narrow, select_collections
 from mirelay.operator.genesis.fitting import fit_initial_model
 from mirelay.operator.genesis.handoff_budget import derive_handoff_budget
 from mirelay.simulation.strategies.registry import check_strategy, load_strategy
@@ -64,9 +64,8 @@ class Relay:
         return refit_biases(workload.runner, weights, workload.inputs.secret_data)
 
     def run_turns(self):
-        job, chain, datasets = self.job, self.chain, self.workload.collections
-        order = np.random.default_rng(job.seed).permutation(len(datasets))[: job.turn_count]
-        for index, dataset in enumerate(datasets[item] for item in order):
+        job, chain = self.job, self.chain
+        for index, dataset in enumerate(select_collections(self.workload, job)):
             seed, size = job.seed << 20 | index, len(dataset)
             with self._time_phase("training"):
                 trained = chain.train_child(dataset, np.arange(size), self._count_steps(size), seed)

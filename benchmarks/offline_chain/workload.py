@@ -46,6 +46,12 @@ class JoinedDataset:
         return {name: _stack_examples([row[name][0] for row in rows]) for name in rows[0]}
 
 
+def select_collections(workload, job):
+    """Return the collections of `job`, in the order of their turns."""
+    order = np.random.default_rng(job.seed).permutation(len(workload.collections))
+    return [workload.collections[index] for index in order[: job.turn_count]]
+
+
 def is_narrow(dataset):
     """Return whether nearly all examples have one class."""
     if not isinstance(dataset, GroupedDataset):

@@ -43,9 +43,15 @@ def test_rate_of_the_recipe_has_no_effect():
 
 @pytest.mark.parametrize(
     ("change", "max_stable_rate", "expected"),
-    [(0.1, math.inf, USUAL_RATE), (0.015, math.inf, 2), (1e-4, math.inf, MAX_RATE), (1e-4, 2, 1.5)],
+    [
+        pytest.param(0.1, math.inf, USUAL_RATE, id="large"),
+        pytest.param(0.015, math.inf, 2, id="small"),
+        pytest.param(1e-4, math.inf, MAX_RATE, id="tiny"),
+        pytest.param(1e-4, 2, 1.5, id="unstable"),
+        pytest.param(-1e-4, math.inf, USUAL_RATE, id="useless"),
+    ],
 )
-def test_tiny_harmless_updates_raise_the_rate_while_long_turns_are_stable(
+def test_tiny_useful_updates_raise_the_rate_while_long_turns_are_stable(
     monkeypatch, change, max_stable_rate, expected
 ):
     chain = Chain(0.3, turn_count=0)

@@ -32,7 +32,7 @@ def find_learning_rate(
     secret_data: Dataset,
     generator: np.random.Generator,
 ) -> float:
-    """Raise `USUAL_RATE` if its updates are tiny. Then lower the rate while turns do harm."""
+    """Raise `USUAL_RATE` if updates are tiny and larger ones help, or lower it if they harm."""
     size = min(recipe.update_example_count, len(secret_data) // 2)
     orders = [generator.permutation(len(secret_data)) for _ in range(_TURN_COUNT)]
     samples = [order[size:][:_HELD_OUT_EXAMPLE_COUNT] for order in orders]
@@ -54,21 +54,19 @@ def find_learning_rate(
         return statistics.median(changes or [math.inf]), math.inf if math.isnan(rise) else rise
 
     change, rise = run_turns(replace(recipe, learning_rate=USUAL_RATE))
+    rate = min(USUAL_RATE * _TARGET_CHANGE / change, MAX_RATE) if change and rise < 0 else 0
+    while rate > USUAL_RATE:
+        trial = replace(recipe, learning_rate=round(rate, 1))
+        arguments = runner, trial, metric, head, 0, secret_data, generator
+        if run_turns(trial)[1] < 0 and not is_rate_unstable(*arguments, _MAX_TRIAL_STEP_COUNT):
+            return round(rate, 1)
+        rate *= _MAX_RATE_SHARE
     rate = USUAL_RATE
-    if 0 < change < _TARGET_CHANGE and rise <= _MAX_LOSS_RISE:
-        rate = min(USUAL_RATE * _TARGET_CHANGE / change, MAX_RATE)
     for _ in range(_MAX_ATTEMPT_COUNT):
-        trial = replace(recipe, learning_rate=rate)
-        if rate != USUAL_RATE:
-            _, rise = run_turns(trial)
-        if rise > _MAX_LOSS_RISE:
-            rate *= min(max(math.sqrt(_MAX_LOSS_RISE / rise), _MIN_RATE_SHARE), _MAX_RATE_SHARE)
-        elif rate > USUAL_RATE and is_rate_unstable(
-            runner, trial, metric, head, 0, secret_data, generator, _MAX_TRIAL_STEP_COUNT
-        ):
-            rate *= _MAX_RATE_SHARE
-        else:
+        if rise <= _MAX_LOSS_RISE:
             break
+        rate *= min(max(math.sqrt(_MAX_LOSS_RISE / rise), _MIN_RATE_SHARE), _MAX_RATE_SHARE)
+        _, rise = run_turns(replace(recipe, learning_rate=rate))
     return float(f"{rate:.2g}")
 
 
