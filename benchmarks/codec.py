@@ -9,7 +9,6 @@ import click
 import torch
 from torch import nn
 
-from mirelay.tasks.compute.backend import Backend
 from mirelay.tasks.compute.heap import retain_freed_memory
 from mirelay.tasks.metric.factor import Factor
 from mirelay.tasks.metric.metric import Metric, TensorMetric
@@ -51,12 +50,11 @@ def record_durations(samples):
     samples.append((1000 * (time.perf_counter() - wall_s), 1000 * (time.process_time() - cpu_s)))
 
 
-def measure_turn(model, metric, parent, bits, precision, samples):
+def measure_turn(model, metric, parent, bits, samples):
     trained, parent_hash = parent.copy(), parent.compute_hash()
     with bind_weights(model, trained):
-        backend = Backend(precision=precision)
         optimizer = PreconditionedOptimizer(
-            model, metric, backend, rate=1e3, steps_per_update=1, is_orthogonalized=True
+            model, metric, rate=1e3, steps_per_update=1, is_orthogonalized=True
         )
         for parameter in model.parameters():
             parameter.grad = create_gradient(parameter.shape)
@@ -79,9 +77,8 @@ def measure_turn(model, metric, parent, bits, precision, samples):
 @click.command()
 @click.argument("parameter_count", type=click.IntRange(min=1_000_000))
 @click.option("--bits", default=0.8, help="Bits per parameter.")
-@click.option("--precision", type=click.Choice(["bfloat16", "float32"]), default="bfloat16")
 @click.option("--repeat-count", default=5, help="Number of turns, each with new gradients.")
-def run_benchmark(parameter_count, bits, precision, repeat_count):
+def run_benchmark(parameter_count, bits, repeat_count):
     """Print the median (minimum-maximum) wall time of each operation, and its median CPU time."""
     torch.manual_seed(100)
     model, samples = create_model(parameter_count), defaultdict(list)
@@ -89,7 +86,7 @@ def run_benchmark(parameter_count, bits, precision, repeat_count):
     shapes = {name: parameter.shape for name, parameter in model.named_parameters()}
     tensors = {name: TensorMetric(*map(create_factor, shape)) for name, shape in shapes.items()}
     for _ in range(repeat_count):
-        measure_turn(model, Metric(parent.manifest, tensors), parent, bits, precision, samples)
+        measure_turn(model, Metric(parent.manifest, tensors), parent, bits, samples)
     for name, durations in samples.items():
         wall_ms, cpu_ms = zip(*durations, strict=True)
         click.echo(

@@ -167,7 +167,7 @@ def compute_rooflines_ms(weights, optimizer, precision, example_count):
     exact_ms, training_ms = map(measure_product_ms, (torch.float32, getattr(torch, precision)))
     update_ms = {
         "natural": 4 * METRIC_RANK * exact_ms,
-        "whitened-muon": 8 * METRIC_RANK * exact_ms + 3 * CLIPPED_RANK * training_ms,
+        "whitened-muon": 4 * (METRIC_RANK + CLIPPED_RANK) * exact_ms,
     }.get(optimizer, 4 * pass_ms)
     token_count = example_count * ((IMAGE_SIZE // 14) ** 2 + 1)
     rooflines_ms = {

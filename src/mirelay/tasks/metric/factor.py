@@ -5,6 +5,8 @@ from dataclasses import dataclass, field
 import torch
 from torch import Tensor
 
+from mirelay.tasks.compute.cpu_kernels import multiply_matrices
+
 
 def orthonormalize_columns(matrix: Tensor) -> Tensor:
     """Return the nearest such matrix. `qr` takes seconds if threads outnumber the free cores."""
@@ -33,6 +35,13 @@ class Factor:
         """This factor's `power` is `tails**power * (I + basis gains basis')`. Return those two."""
         gains = (self.values / self.tails) ** power - 1 if len(self.values) else self.values
         return self._basis.to(device), gains.to(device)
+
+    def multiply_columns(self, columns: Tensor, power: float) -> Tensor:
+        basis, gains = self.get_terms(power, columns.device)
+        if len(gains):
+            coordinates = multiply_matrices(columns.T, basis) * gains
+            columns = columns + multiply_matrices(basis, coordinates.T)
+        return self.tails.to(columns.device)[:, None] ** power * columns
 
 
 def create_diagonal_factor(diagonal: Tensor) -> Factor:

@@ -26,29 +26,35 @@ class TensorMetric(NamedTuple):
     columns: Factor = IDENTITY_FACTOR
     scale: float = 1.0
 
-    def multiply_tensor(self, tensor: Tensor, power: float) -> Tensor:
+    def multiply_tensor(
+        self, tensor: Tensor, power: float, addend: tuple[Tensor, Tensor] | None = None
+    ) -> Tensor:
         """For a negative `power` the terms cancel, which needs float32.
 
         The terms of both bases are one product, so only the result is as large as `tensor`.
+        It includes `addend[0] @ addend[1].T`.
         """
         matrix, factor = self._apply_tails(tensor, power)
         row_basis, row_gains = self.rows.get_terms(power, tensor.device)
         column_basis, column_gains = self.columns.get_terms(power, tensor.device)
         lefts, rights = [], []
         if len(row_gains):
-            lefts.append(row_basis * row_gains)
+            lefts.append(row_basis * (factor * row_gains))
             rights.append(multiply_matrices(row_basis.T, matrix))
         if len(column_gains):
-            projection = multiply_matrices(matrix, column_basis)
+            projection = multiply_matrices(matrix, column_basis).mul_(factor)
             if lefts:
                 projection += multiply_matrices(
                     lefts[0], multiply_matrices(rights[0], column_basis)
                 )
             lefts.append(projection * column_gains)
             rights.append(column_basis.T)
+        if addend is not None:
+            lefts.append(addend[0])
+            rights.append(addend[1].T)
         if not lefts:
             return (factor * matrix).reshape(tensor.shape)
-        result = multiply_matrices(torch.cat(lefts, dim=1).mul_(factor), torch.cat(rights))
+        result = multiply_matrices(torch.cat(lefts, dim=1), torch.cat(rights))
         return result.add_(matrix, alpha=factor).reshape(tensor.shape)
 
     def compute_squared_norm(self, tensor: Tensor) -> float:

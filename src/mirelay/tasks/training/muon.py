@@ -83,12 +83,9 @@ def orthogonalize_matrix(matrix: Tensor, iteration_count: int = _ITERATION_COUNT
     return matrix
 
 
-def clip_singular_values(
-    matrix: Tensor, rank: int, right_vectors: Tensor | None = None, min_share: float = 0.0
-) -> Tensor:
+def clip_singular_values(matrix: Tensor, rank: int, right_vectors: Tensor | None = None) -> Tensor:
     """Lower the `rank` largest singular values to the smallest of them, in place.
 
-    None is lowered below about `min_share` of the largest.
     Each call runs one subspace iteration. Pass its result as `right_vectors` to the next call.
     """
     is_tall = matrix.shape[0] > matrix.shape[1]
@@ -98,16 +95,25 @@ def clip_singular_values(
     # MPS lacks both decompositions, so they run on the CPU. `eigh` raises an error for NaN.
     basis = orthonormalize_columns(_multiply(rows, right_vectors.T).cpu()).to(matrix)
     projection = _multiply(basis.T, rows).float()
-    gram = _multiply(projection, projection.T).cpu().nan_to_num(posinf=0, neginf=0)
-    # A matrix of low rank has subnormal entries here, on which `eigh` fails in float32.
-    eigenvalues, rotation = (item.float() for item in torch.linalg.eigh(gram.double()))
-    values = eigenvalues.clamp(min=_MIN_EIGENVALUE_RATIO * eigenvalues[-1] + _MIN_NORM).sqrt()
-    limit = values[0].maximum(min_share * values[-1] * (values / values[-1]).norm(4))
+    values, rotation, limit = decompose_projection(projection, min_share=0)
     excess = basis @ (rotation * (1 - limit / values).clamp(min=0) @ rotation.T).to(matrix)
     right_vectors = _multiply((rotation / values).T.flip(0).to(projection), projection)
     projection = projection.to(matrix)
     matrix.addmm_(*((projection.T, excess.T) if is_tall else (excess, projection)), alpha=-1)
     return right_vectors.to(matrix)
+
+
+def decompose_projection(projection: Tensor, min_share: float) -> tuple[Tensor, Tensor, Tensor]:
+    """Return the ascending singular values, the left vectors, and the limit of the clipping.
+
+    That is the smallest value, but at least about `min_share` of the largest.
+    """
+    gram = _multiply(projection, projection.T).cpu().nan_to_num(posinf=0, neginf=0)
+    # A matrix of low rank has subnormal entries here, on which `eigh` fails in float32.
+    eigenvalues, rotation = (item.float() for item in torch.linalg.eigh(gram.double()))
+    values = eigenvalues.clamp(min=_MIN_EIGENVALUE_RATIO * eigenvalues[-1] + _MIN_NORM).sqrt()
+    limit = values[0].maximum(min_share * values[-1] * (values / values[-1]).norm(4))
+    return values, rotation, limit
 
 
 def _multiply(left: Tensor, right: Tensor) -> Tensor:

@@ -6,14 +6,16 @@ import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
-from mirelay.tasks.compute.backend import Backend
+from mirelay.tasks.compute.cpu_kernels import multiply_matrices
+from mirelay.tasks.metric.factor import orthonormalize_columns
 from mirelay.tasks.metric.metric import Metric, TensorMetric
 from mirelay.tasks.task import TaskError
-from mirelay.tasks.training.muon import clip_singular_values
+from mirelay.tasks.training.muon import decompose_projection
 
 # Equalizing only the largest singular values learns more than all (journal/fixed-rate.md).
 CLIPPED_RANK = 16
 _MIN_CLIPPED_SHARE = 1 / 41  # Of the largest. It bounds the amplification of rounding errors.
+_MIN_PEAK = 1e-30
 _MAX_STEP_SIZE = torch.finfo(torch.float32).max
 
 
@@ -27,7 +29,6 @@ class PreconditionedOptimizer(Optimizer):
         self,
         model: nn.Module,
         metric: Metric,
-        backend: Backend,
         *,
         rate: float,
         steps_per_update: float,
@@ -38,7 +39,6 @@ class PreconditionedOptimizer(Optimizer):
         }
         super().__init__(list(self._metrics), {"lr": rate})
         self._steps_per_update, self._is_orthogonalized = steps_per_update, is_orthogonalized
-        self._backend, self._dtype = backend, getattr(torch, backend.precision)
         self._remaining_step_count, self._loss_sum = steps_per_update, 0.0
 
     def add_batch(self, mean_loss: float, *, is_partial: bool = False) -> None:
@@ -60,10 +60,15 @@ class PreconditionedOptimizer(Optimizer):
         for parameter, metric in self._metrics.items():
             if parameter.grad is not None:
                 gradient = parameter.grad.to_dense()
-                direction = self._compute_direction(metric, gradient)
-                slope += float(gradient.flatten() @ direction.flatten())
+                if self._is_orthogonalized and gradient.ndim > 1 and gradient.numel():
+                    direction, factor, tensor_slope = _compute_clipped_direction(metric, gradient)
+                else:
+                    direction, factor = metric.multiply_tensor(gradient, -1), 1.0
+                    tensor_slope = float(gradient.flatten() @ direction.flatten())
+                slope += factor * tensor_slope
                 # The next tensor reuses the pages of `direction`, and faults in no new ones.
-                directions[parameter], parameter.grad = gradient.copy_(direction), None
+                directions[parameter] = torch.mul(direction, factor, out=gradient)
+                parameter.grad = None
         step_size = self.param_groups[0]["lr"] * self._loss_sum / slope if slope else 0.0
         if abs(step_size) > _MAX_STEP_SIZE:  # torch would raise. The self-check finds the result.
             step_size = math.inf
@@ -71,16 +76,45 @@ class PreconditionedOptimizer(Optimizer):
             parameter.sub_(direction, alpha=step_size)
         self._loss_sum = 0.0
 
-    def _compute_direction(self, metric: TensorMetric, gradient: Tensor) -> Tensor:
-        if not self._is_orthogonalized or gradient.ndim < 2:
-            return metric.multiply_tensor(gradient, -1)
-        whitened = metric.multiply_tensor(gradient, -0.5).flatten(1)
-        if not (norm := torch.linalg.vector_norm(whitened)):
-            return whitened.view_as(gradient)
-        result = whitened.div_(norm).to(self._dtype)
-        with self._backend.use_kernels():
-            rank = min(CLIPPED_RANK, *result.shape)
-            clip_singular_values(result, rank, min_share=_MIN_CLIPPED_SHARE)
-        whitened.copy_(result)
-        whitened *= norm / torch.linalg.vector_norm(whitened)
-        return metric.multiply_tensor(whitened, -0.5).view_as(gradient)
+
+def _compute_clipped_direction(
+    metric: TensorMetric, gradient: Tensor
+) -> tuple[Tensor, float, float]:
+    """Whiten `gradient`, clip as `clip_singular_values` does, and whiten again.
+
+    The clipping has a low rank, so no whitened matrix is formed (journal/member-slot.md). Also
+    return the factor that restores the norm in the metric, and the inner product with `gradient`.
+    """
+    matrix = gradient.flatten(1)
+    is_tall = matrix.shape[0] > matrix.shape[1]
+    short, long = (metric.columns, metric.rows) if is_tall else (metric.rows, metric.columns)
+
+    def multiply_gradient(vectors: Tensor, is_transposed: bool) -> Tensor:
+        if is_transposed:
+            return multiply_matrices(vectors.T, matrix).T
+        return multiply_matrices(matrix, vectors)
+
+    rank = min(CLIPPED_RANK, size := min(matrix.shape))
+    samples = matrix.new_zeros(size, rank)
+    samples[:: size // rank][:rank].fill_diagonal_(1)
+    samples = multiply_gradient(short.multiply_columns(samples, -0.5), not is_tall)
+    samples = multiply_gradient(long.multiply_columns(samples / _get_peak(samples), -1), is_tall)
+    basis = orthonormalize_columns(short.multiply_columns(samples, -0.5).cpu()).to(matrix)
+    basis = short.multiply_columns(basis, -0.5)
+    projection = long.multiply_columns(multiply_gradient(basis, not is_tall), -0.5)
+    peak = _get_peak(projection)
+    values, rotation, limit = decompose_projection(projection.T / peak, _MIN_CLIPPED_SHARE)
+    clipped = values.minimum(limit)
+    change = basis @ (rotation * (clipped / values - 1) @ rotation.T).to(matrix) * metric.scale
+    terms = change, long.multiply_columns(projection, -0.5)
+    direction = metric.multiply_tensor(gradient, -1, terms[::-1] if is_tall else terms)
+    slope = float(gradient.flatten() @ direction.flatten())
+    # The squared norms before and after clipping differ from the slope only in these values.
+    excess, unit = values - clipped, metric.scale * peak**2
+    before, after = slope + unit * float(excess @ values), slope - unit * float(excess @ clipped)
+    return direction, math.sqrt(before / after) if after > 0 else 1.0, slope
+
+
+def _get_peak(tensor: Tensor) -> float:
+    """Dividing by it keeps the products of a tiny gradient from underflowing."""
+    return max(float(tensor.abs().max()), _MIN_PEAK)

@@ -14,7 +14,6 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
-from mirelay.tasks.compute.backend import Backend
 from mirelay.tasks.compute.device_transfers import move_tensors
 from mirelay.tasks.metric.metric import Metric
 from mirelay.tasks.pretrained.extras import require_extras
@@ -58,11 +57,9 @@ def draw_secret_noise(shape: torch.Size) -> Tensor:
 class _PrivateOptimizer(PreconditionedOptimizer):
     """Updates the weights only when they are read, because each update needs its own noise."""
 
-    def __init__(
-        self, model: nn.Module, metric: Metric, backend: Backend, rate: float, epsilon: float
-    ) -> None:
+    def __init__(self, model: nn.Module, metric: Metric, rate: float, epsilon: float) -> None:
         super().__init__(
-            model, metric, backend, rate=rate, steps_per_update=math.inf, is_orthogonalized=False
+            model, metric, rate=rate, steps_per_update=math.inf, is_orthogonalized=False
         )
         self._noise_multiplier = compute_noise_multiplier(epsilon)
         self._sums: list[Tensor] = []
@@ -107,7 +104,7 @@ def start_private_session(
 
     def create_optimizer(model: nn.Module) -> _PrivateOptimizer:
         model.eval()  # Batch statistics would mix the examples.
-        optimizers.append(_PrivateOptimizer(model, metric, backend, rate, epsilon))
+        optimizers.append(_PrivateOptimizer(model, metric, rate, epsilon))
         return optimizers[0]
 
     def add_batch(model: nn.Module, batch: Batch, generator: torch.Generator) -> Tensor:

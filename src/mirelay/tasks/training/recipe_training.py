@@ -92,7 +92,6 @@ def start_recipe_session(
             return PreconditionedOptimizer(
                 model,
                 metric or create_euclidean_metric(parent.manifest),
-                runner.training_backend,
                 rate=recipe.learning_rate,
                 steps_per_update=step_count / update_count,
                 is_orthogonalized=recipe.optimizer == "whitened-muon",
