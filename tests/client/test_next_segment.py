@@ -7,24 +7,30 @@ import pytest
 from aiohttp import web
 
 from mirelay.client import synchronizer as synchronizer_module
+from mirelay.protocol.errors import ErrorCode, RequestError
 from tests.client.mock_network import withhold_response
 from tests.support.client.slow_paths import REPLY
 from tests.support.client.synchronizer import check_version
 from tests.support.waiting import TIMEOUT_S, wait_until
 
 
-@pytest.mark.parametrize(("behavior", "blob_count"), [("intact", 0), ("altered", 1), ("silent", 1)])
+@pytest.mark.parametrize(
+    ("behavior", "blob_count"), [("intact", 0), ("altered", 1), ("silent", 1), ("refused", 1)]
+)
 async def test_only_an_intact_early_segment_replaces_the_download(
     mock, client, synchronizer, monkeypatch, behavior, blob_count
 ):
     async def serve_segment(request, handler):
         if request.path != "/v1/versions/2/segment":
             return await handler(request)
+        if behavior == "refused":
+            raise RequestError(ErrorCode.NOT_FOUND, "This replica lags.")
         if behavior == "silent":
             await withhold_response(request, handler)
         content = mock.blobs[mock.versions[2].segments[0].hash]
         return web.Response(body=content if behavior == "intact" else content[::-1])
 
+    monkeypatch.setattr("mirelay.client.next_segment._MIN_REQUEST_INTERVAL_S", TIMEOUT_S)
     if behavior != "silent":
         monkeypatch.setattr("mirelay.client.next_segment._SILENCE_TIMEOUT_S", TIMEOUT_S)
         monkeypatch.setattr("mirelay.client.next_segment.MARGIN_S", TIMEOUT_S)
@@ -33,7 +39,10 @@ async def test_only_an_intact_early_segment_replaces_the_download(
     client.retry_policy.record_presence_reply(REPLY)
     await synchronizer.get_weights(1)
     await wait_until(lambda: asyncio.sleep(0, mock.list_requests("/2/segment")))
-    assert await check_version(mock, synchronizer, 2) == (set(), blob_count)
+    assert await asyncio.wait_for(check_version(mock, synchronizer, 2), TIMEOUT_S / 2) == (
+        set(),
+        blob_count,
+    )
 
 
 async def test_client_without_a_call_requests_no_early_segment(mock, synchronizer):

@@ -24,11 +24,14 @@ class NextSegment:
         self._version: int | None = None
         self._task: asyncio.Task[bytes | None] | None = None
         self._progress_time = 0.0
+        self._is_needed = False
+        self._retry_time = 0.0  # Until then, no request is in flight.
 
     def request_child(self, parent: Version) -> None:
         if self._task is not None:
             self._task.cancel()
         self._version, self._task = parent.version + 1, None
+        self._is_needed, self._retry_time = False, 0.0
         # These need a download in chunks.
         is_large = any(2 * blob.size_bytes > MAX_DOWNLOAD_CHUNK_BYTES for blob in parent.segments)
         if not is_large and self._client.link.downlink.max_bytes_per_s is None:
@@ -38,10 +41,12 @@ class NextSegment:
         """Return the verified content of `blob`, or None if it does not arrive in time."""
         if (task := self._task) is None or version != self._version:
             return None
-        self._task, start_time = None, time.monotonic()
+        self._task, self._is_needed, start_time = None, True, time.monotonic()
         bytes_per_s = self._client.link.downlink.bytes_per_s or blob.size_bytes or 1
         end_time = start_time + DURATION_FACTOR * blob.size_bytes / bytes_per_s + MARGIN_S
         try:
+            if start_time < self._retry_time:
+                return None
             while not task.done():
                 silence_end_time = max(start_time, self._progress_time) + _SILENCE_TIMEOUT_S
                 if (timeout_s := min(silence_end_time, end_time) - time.monotonic()) <= 0:
@@ -58,7 +63,9 @@ class NextSegment:
 
         while self._client.retry_policy.priority_token is not None:
             retry_time = time.monotonic() + _MIN_REQUEST_INTERVAL_S
-            if content := await self._client.poll_segment(version, record_progress):
+            content = await self._client.poll_segment(version, record_progress)
+            if content or self._is_needed:
                 return content
+            self._retry_time = retry_time
             await asyncio.sleep(retry_time - time.monotonic())
         return None
