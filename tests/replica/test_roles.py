@@ -33,7 +33,7 @@ async def test_every_route_admits_exactly_its_roles(start_network):
     network = await start_network(1)
     await network.validator.stop_polling()
     config = load_config(network.cluster.layout.get_config_path(Role.REPLICA, 0), ReplicaConfig)
-    public_app, internal_app = create_applications(config, *(MagicMock() for _ in range(8)))
+    public_app, internal_app = create_applications(config, *(MagicMock() for _ in range(9)))
     internal_routes = list_routes(internal_app) - list_routes(public_app)
     assert {path for _, path in internal_routes} == set(EXPECTED_INTERNAL_ROLES)
     contexts = {
