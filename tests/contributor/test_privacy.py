@@ -78,13 +78,26 @@ def list_secrets(directory):
 
 
 def split_requests(plaintext):
-    """Yield the head and the body of each HTTP request."""
+    """Yield the head and the body of each request, over HTTP or on a channel."""
     while plaintext:
         head, _, rest = plaintext.partition(b"\r\n\r\n")
         length = re.search(rb"Content-Length: (\d+)", head)
         body_length = int(length[1]) if length else 0
         yield head, rest[:body_length]
         plaintext = rest[body_length:]
+        if head.startswith(b"GET /v1/channel"):
+            yield from (frame.partition(b"\n")[::2] for frame in unmask_frames(plaintext))
+            return
+
+
+def unmask_frames(data):
+    """Yield the payload of each WebSocket frame, which a client masks."""
+    while data:
+        length_size = {126: 2, 127: 8}.get(length := data[1] & 0x7F, 0)
+        length = int.from_bytes(data[2 : 2 + length_size]) if length_size else length
+        start = length_size + 6
+        mask, payload, data = data[start - 4 : start], data[start:][:length], data[start + length :]
+        yield bytes(byte ^ mask[index % 4] for index, byte in enumerate(payload))
 
 
 def decompress_frames(data):
@@ -105,8 +118,10 @@ def list_encodings(secret):
 
 def find_leaks(connections, secrets):
     plaintexts = [bytes(plaintext) for plaintext in connections.values()]
-    bodies = b"".join(body for item in plaintexts for _, body in split_requests(item))
-    searched = b"".join([*plaintexts, *decompress_frames(bodies)])
+    requests = [request for item in plaintexts for request in split_requests(item)]
+    bodies = b"".join(body for _, body in requests)
+    heads = (head for head, _ in requests)
+    searched = b"".join([*plaintexts, *heads, bodies, *decompress_frames(bodies)])
     return {
         name
         for name, secret in secrets
@@ -136,7 +151,7 @@ async def test_client_sends_nothing_of_the_photos(tmp_path, monkeypatch, sent_pl
             body
             for plaintext in sent_plaintext.values()
             for head, body in split_requests(bytes(plaintext))
-            if head.startswith(b"PUT /v1/segments")
+            if b"/v1/segments?" in head
         )
         assert len(segments) >= sum(item.size_bytes for item in turn.submission.segments)
         assert any(decompress_frames(segments))
