@@ -38,6 +38,7 @@ from mirelay.protocol.events import (
     TurnDeferred,
 )
 from mirelay.protocol.network import Member, RecipeRecord, Role
+from mirelay.protocol.pay import Cohort
 from mirelay.protocol.reasons import Reason
 from mirelay.protocol.records import Audit, Challenge, Deferral, Outcome
 from mirelay.protocol.signing import Purpose
@@ -190,12 +191,17 @@ def test_request_that_a_replica_applies_again_fails(forger, request_type):
         forger.verify_entry(LATE_TIME_MS, *forger.find_applied_request(request_type))
 
 
-def test_full_reward_for_a_signed_score_of_0_fails(forger):
+def test_audit_with_another_reward_or_with_a_cohort_fails(forger):
     turn_id = forger.turns["awaiting_audit"].turn_id
     message = forger.sign_as_validator(ReportAudit(turn_id, "0" * 64, 0))
     audit = Audit(0, 100, 0, example_count=0, size_percent=100)
     events = [RequestApplied(message.compute_id()), TurnAudited(turn_id, audit)]
     with pytest.raises(LedgerVerificationError, match="expected reward=0"):
+        forger.verify_entry(LATE_TIME_MS, events, [message])
+    events[1] = TurnAudited(turn_id, replace(audit, reward=0))
+    forger.verify_entry(LATE_TIME_MS, events, [message])
+    events[1] = TurnAudited(turn_id, replace(audit, reward=0, cohort=Cohort(1000, -1)))
+    with pytest.raises(LedgerVerificationError, match="without a new signed request"):
         forger.verify_entry(LATE_TIME_MS, events, [message])
 
 

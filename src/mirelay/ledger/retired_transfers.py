@@ -139,6 +139,8 @@ class _EventChecker:
                 fields = {name: stored.get(name) for name in names}
                 self._fields.setdefault("example_count", 0 if state.rules_version >= 4 else None)
                 self._require_request(event, Role.VALIDATOR, type="report_audit", **fields)
+                if audit.cohort:  # It would set the pay of later turns, or stop their admission.
+                    raise self._create_error(event)
                 reward = self._pay.compute_reward(state, state.get_turn(turn_id), audit)
                 if audit.reward != reward:
                     raise books.LedgerInvariantError(
