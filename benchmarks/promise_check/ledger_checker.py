@@ -262,7 +262,7 @@ class LedgerChecker:
         earlier = [item for item in self._turns.values() if item.get("version", -1) in versions]
         counts, samples = Counter(), []
         for item in sorted(earlier, key=lambda item: -item["version"]):
-            if "grade" in item and item.get("outcome") != "overturned":
+            if "grade" in item and item["turn_id"] not in self._upheld_ids:
                 counts[item["account_id"]] += 1
                 samples.append(
                     (max(counts[item["account_id"]], 2), -item["version"], item["grade"])

@@ -129,3 +129,11 @@ def test_converged_model_stops_assignment(seed):
 def test_minority_of_tiny_harmful_turns_does_not_stop_assignment():
     harmful = Grade(-6, size_percent=5)
     assert not count_turns(lambda count: Grade(count % 2) if count % 3 else harmful, 1000)
+
+
+@pytest.mark.parametrize(
+    "cheater_level",
+    [0, pytest.param(-2, marks=expect_failure("a third of harmful turns stops assignment"))],
+)
+def test_third_of_the_turns_does_not_stop_a_network_that_learns(cheater_level):
+    assert not count_turns(lambda count: Grade(1 if count % 3 else cheater_level), 1000)

@@ -92,7 +92,7 @@ def test_audit_uses_the_scores_of_paid_and_open_turns(driver, interval_ms):
     for divisor in 10, 10, 10, 10, 10, 5:
         driver.report_audit(driver.complete_turn(driver.add_account()), FULL_SCORE // divisor)
         driver.advance_time(interval_ms)
-    assert [turn.audit.reward for turn in driver.state.turns.values()] == [20, 20, 20, 20, 20, 100]
+    assert [turn.audit.reward for turn in driver.state.turns.values()] == [20, 20, 20, 20, 20, 95]
 
 
 def test_promise_3_overturn_appends_a_version_that_restores_the_parent(driver):

@@ -77,7 +77,7 @@ def test_recipe_whose_longest_turn_diverges_is_refused(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("module", "name"), [(offline_chain, "measure_turn"), (steering, "measure_limits")]
+    ("module", "name"), [(offline_chain, "TurnScorer"), (steering, "measure_limits")]
 )
 @pytest.mark.parametrize("error_type", [RuntimeError, TaskError])
 def test_audit_or_steering_that_raises_is_refused(tmp_path, monkeypatch, module, name, error_type):

@@ -121,7 +121,7 @@ async def test_error_on_one_submission_is_no_finding(tmp_path, monkeypatch, capl
 
 
 async def test_audit_that_always_raises_is_reported(tmp_path, monkeypatch):
-    monkeypatch.setattr(audits, "measure_turn", lambda *_, **__: [][0])
+    monkeypatch.setattr(audits.TurnScorer, "measure_turn", lambda *_, **__: [][0])
     async with (
         run_network(tmp_path, has_validator=False) as network,
         network.run_validator() as process,

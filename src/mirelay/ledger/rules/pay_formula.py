@@ -92,7 +92,7 @@ def derive_pay_scale(grades: Sequence[Grade], cohort: Cohort, parent_version: in
     deviation = sum(abs(level - usual) for level in levels) / Fraction(len(levels))
     margin = min(max(_MARGIN_DEVIATIONS * deviation, Fraction(_MIN_MARGIN)), Fraction(_MAX_MARGIN))
     # While levels are high, a delta that is derived from public versions reaches a share of them.
-    baseline = min(Fraction(round(usual / 4)), usual - margin)
+    baseline = min(Fraction((usual + 1) // 4), usual - margin)
     z_score = min(max(compute_cohort_z_score(cohort), _MIN_Z_SCORE), _FULL_PAY_Z_SCORE)
     return PayScale(standard, usual, baseline, z_score / _FULL_PAY_Z_SCORE)
 
