@@ -40,13 +40,12 @@ from mirelay.tasks.metric.measurement import measure_metric
 from mirelay.tasks.models.checkpoint import load_checkpoint
 from mirelay.tasks.photos.backbones.conversion import import_model
 from mirelay.tasks.pretrained.sources import download_model
-from mirelay.tasks.training.preconditioned import CLIPPED_RANK
 from mirelay.tasks.training.recipe import create_recipe, encode_recipe
 from mirelay.validation.public_limits import GateLimits, encode_limits
 from mirelay.weights.segment import apply_segments
 
 TURN_ID, IMAGE_SIZE, METRIC_EXAMPLE_COUNT = 1, 112, 64
-METRIC_RANK = 64
+METRIC_RANK, CLIPPED_RANK = 64, 16
 
 
 def create_trainer(model_name, data_path, cache_directory, block_count):

@@ -43,6 +43,7 @@ from mirelay.tasks.compute.backend_selection import (
     verify_training_backend,
 )
 from mirelay.tasks.compute.heap import release_freed_memory, retain_freed_memory
+from mirelay.tasks.compute.imports import freeze_imports
 from mirelay.tasks.compute.threads import limit_default_threads
 from mirelay.tasks.custom.pinning import load_pinned_task
 from mirelay.tasks.data.example_ids import list_example_ids, resolve_aliases
@@ -103,7 +104,8 @@ class Trainer:
         limit_default_threads()
         retain_freed_memory()
         list_devices()
-        self.runner = ModelRunner(load_pinned_task(task, task_file))
+        with freeze_imports():  # A collection that scans torch and its libraries outlasts a slot.
+            self.runner = ModelRunner(load_pinned_task(task, task_file))
         self._task = task
         self._data_path = data_path
         self.selection = selection or DataSelection()
