@@ -94,7 +94,9 @@ def run_benchmark(model_name, data_path, cache_directory, gate_count):
     )
     runner.compute_losses(parent, trainer.dataset, trainer.indices)  # It fills the prefix cache.
     name = f"A gradient on {SECRET_EXAMPLE_COUNT} examples"
-    gradient = report_cpu_time(name, compute_secret_gradient, runner, parent, secret_data, generator)
+    gradient = report_cpu_time(
+        name, compute_secret_gradient, runner, parent, secret_data, generator
+    )
     arguments = runner, recipe, metric, parent, 0, secret_data, generator
     options = {"step_count": 4, "bits_per_parameter": BITS_PER_PARAMETER}
     limits = report_cpu_time("The limits", measure_limits, *arguments, **options)

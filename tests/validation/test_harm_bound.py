@@ -26,6 +26,10 @@ NOISE = np.random.default_rng(1).normal(size=EXAMPLE_COUNT)
 HALVES = np.array_split(select_evidence_indices(range(EXAMPLE_COUNT)), 2)
 
 
+def measure_share(parent, weights):
+    return float(weights.parameters[0] - parent.parameters[0])
+
+
 class ScriptedLosses:
     """A share of the child's delta has `harms` times that share to the power of `exponent`."""
 
@@ -36,7 +40,7 @@ class ScriptedLosses:
         defaults = {
             "slope_deviation": 0.45,
             "reference_harm": 0,
-            "error_factor": 1,
+            "output_layer": None,
             "max_norm": max_norm,
         }
         self.limits = replace(chain.limits, **defaults | limits)
@@ -48,7 +52,7 @@ class ScriptedLosses:
         if np.isin(indices, self._raising_indices).any():
             raise ValueError("scale is not positive")
         self.evaluated_count += len(indices)
-        share = float(weights.parameters[0] - self.parent.parameters[0])
+        share = measure_share(self.parent, weights)
         return (PARENT_LOSSES + self._harms * share**self._exponent)[indices]
 
     def list_verdicts(self, refusal_count=0, gradient=None, is_copy=False):
@@ -118,7 +122,9 @@ def test_gate_accepts_the_harm_of_honest_training(chain):
 
 @pytest.mark.parametrize(("size", "expected"), [(0.8, 100), (1.15, 75), (1.7, 50), (3, 25)])
 def test_large_changes_are_scaled_within_two_passes(chain, size, expected):
-    case = ScriptedLosses(chain, 0.45 * size * np.sign(NOISE), exponent=1, sample_size=512)
+    case = ScriptedLosses(
+        chain, 0.45 * size * np.sign(NOISE), exponent=1, sample_size=512, error_factor=1
+    )
     assert case.list_verdicts() == [expected] * 50
     assert case.evaluated_count == 50 * case.limits.sample_size * (1 if expected == 100 else 2)
 
@@ -127,7 +133,7 @@ def test_large_changes_are_scaled_within_two_passes(chain, size, expected):
     ("slope", "expected"), [(-9, 100), (0.45, 100), (0.6, 75), (0.9, 50), (1.9, 25), (2.1, None)]
 )
 def test_slope_scales_and_refuses_only_until_a_stall(chain, slope, expected):
-    case, values = ScriptedLosses(chain, 0 * NOISE), np.ones(1, np.float32)
+    case, values = ScriptedLosses(chain, 0 * NOISE, error_factor=1), np.ones(1, np.float32)
     case.delta = case.delta._replace(values=values)
     gradient = SimpleNamespace(calibrated=values * slope * 0.45 / 32, example_count=1024)
     assert set(case.list_verdicts(0, gradient)) == {expected or Finding(ReasonCode.NO_BENEFIT)}
@@ -171,12 +177,14 @@ def test_product_of_two_tensors_cannot_erase_the_model(chain):
     assert chain.challenge_child(child) == Finding(ReasonCode.HARM)
 
 
-@pytest.mark.parametrize("sample_size", [32, 128])
+@pytest.mark.parametrize(("sample_size", "error_factor"), [(32, 1), (32, 1.5), (128, 1.5)])
 @pytest.mark.parametrize("deviation", [0.2, 1.0])
-def test_no_turn_that_a_gate_accepts_forfeits(chain, deviation, sample_size):
+def test_no_turn_that_a_gate_accepts_forfeits(chain, deviation, sample_size, error_factor):
     outcomes = set()
     for mean in np.geomspace(0.05, 10, 24):
-        case = ScriptedLosses(chain, mean + deviation * NOISE, 12, sample_size=sample_size)
+        case = ScriptedLosses(
+            chain, mean + deviation * NOISE, sample_size=sample_size, error_factor=error_factor
+        )
         is_upheld = ReasonCode.HARM in case.list_challenge_codes()
         outcomes.add((case.is_ever_accepted(gate.MAX_REFUSAL_COUNT), is_upheld))
     assert outcomes == {(True, False), (False, False), (False, True)}
@@ -241,3 +249,14 @@ def test_parent_that_raises_on_one_example_does_not_stop_the_gate(chain):
     assert np.flatnonzero(sample.measure_harms(chain.train_child()) == 0).tolist() == [5]
     with pytest.raises(RuntimeError, match="out of memory"):
         create_failing_sample(chain, lambda _: True)
+
+
+def test_ascent_of_a_long_turn_is_refused_at_any_size_but_its_overshoot_is_halved(chain):
+    ascent = ScriptedLosses(chain, 0.05 + 0.05 * NOISE, exponent=1)
+    assert set(ascent.list_verdicts()) == {Finding(ReasonCode.HARM)}
+    overshoot = ScriptedLosses(chain, 0.05 + 0.05 * NOISE, exponent=1)
+    overshoot.compute_losses = lambda weights, _, indices, seed: (
+        PARENT_LOSSES
+        + (share := measure_share(chain.head, weights)) * (0.1 * share - 0.05 + 0.05 * NOISE)
+    )[indices]
+    assert set(overshoot.list_verdicts()) == {50}

@@ -35,17 +35,21 @@ SCALE_PERCENTS = (100, 75, 50, 25)
 # fail all honest children of some parents. The stock client stops at its twelfth refusal.
 MAX_REFUSAL_COUNT = 8
 
-# In standard errors. The slope is the first-order rise in loss at the export.
-_MAX_SLOPE, _CONCLUSIVE_SLOPE = 0.5, 3.0
-_LONG_TURN_SLOPE_SHARE = 0.4  # A turn that corrects an oscillation is often uphill at the export.
-_MAX_MEAN = 2.25
-_CONCLUSIVE_MEANS = 2.25, 3.5  # At norm 0 and at the reference norm, where honest turns overshoot.
+# In standard errors of a reference turn. The slope is the first-order rise in loss at the export.
+_MAX_SLOPE, _MAX_MEAN = 0.5, 2.25
 _MAX_ERROR_EXAMPLE_COUNT = 4096  # A larger gradient would resolve the harm of honest skew.
-_MAX_LOSS_SHARE = 0.5  # Of the parent's mean loss. Reference turns at too high a rate exceed it.
-_MAX_SQUARE_QUANTILE = 0.97
 _REFERENCE_HARM_FACTOR = 2.0
-_NOISE_NORM_FACTOR, _NOISE_EFFECT_SHARE = 2.5, 0.4
+_MAX_LOSS_SHARE = 0.5  # Of the parent's mean loss. Reference turns at too high a rate exceed it.
 _SCALED_TOLERANCE = 1.1  # The changes in loss are not exactly proportional to the scale.
+
+# For short turns.
+_MAX_SQUARE_QUANTILE = 0.97  # On a nearly solved task, one example can have most of the squares.
+_DOWNHILL_SLOPE = -3.0
+
+# For long turns, which mostly correct the parent's own noise, so that the slope says little.
+_LONG_TURN_SLOPE_SHARE = 0.4
+_CONCLUSIVE_Z_SCORES = 2.25, 3.5  # At norm 0, and at the reference norm, which may overshoot.
+_NOISE_NORM_FACTOR, _NOISE_EFFECT_SHARE = 2.5, 0.4
 
 _DEVIATION_SHARE = 0.4  # The bound on the mean harm with the smallest sample, of 32 examples.
 _FORFEIT_FACTOR, _FORFEIT_Z_SCORE = 3.0, 4.0
@@ -56,13 +60,6 @@ _MIN_FORFEIT_SHARE = 0.125  # Of the parent's median loss.
 class Acceptance(NamedTuple):
     scale_percent: int
     version: Weights  # The scaled child.
-
-
-class _Sizes(NamedTuple):
-    """The norms of a delta, as multiples of those of the reference turns."""
-
-    in_metric: float
-    euclidean: float
 
 
 def draw_sample(
@@ -88,50 +85,36 @@ def judge_child(
     refusal_count: int = 0,
 ) -> Acceptance | Finding:
     """`refusal_count` is that of earlier siblings. A new validator has no `gradient` yet."""
-    if finding := check_public_limits(limits, sample.parent, child, delta.norm, ROUNDING_TOLERANCE):
+    parent, may_refuse = sample.parent, refusal_count < MAX_REFUSAL_COUNT
+    if finding := check_public_limits(limits, parent, child, delta.norm, ROUNDING_TOLERANCE):
         return finding
-    may_refuse = refusal_count < MAX_REFUSAL_COUNT
     slope = _measure_slope(limits, gradient, delta)
     slope_scale = _MAX_SLOPE / max(slope, _MAX_SLOPE)
-    euclidean_norm = float(torch.linalg.vector_norm(torch.from_numpy(delta.values)))
-    sizes = _Sizes(delta.norm / limits.reference_norm, euclidean_norm / limits.euclidean_norm)
-    error = max(sizes) * limits.reference_norm / limits.max_norm
-    is_uphill = slope > _CONCLUSIVE_SLOPE * error or 100 * slope_scale < SCALE_PERCENTS[-1]
-    if may_refuse and (is_copy or is_uphill):
+    if may_refuse and (is_copy or 100 * slope_scale < SCALE_PERCENTS[-1]):
         return Finding(ReasonCode.COPIED_DELTA if is_copy else ReasonCode.NO_BENEFIT)
-    has_long_turns = limits.error_factor > 1
-    if (
-        may_refuse
-        and has_long_turns
-        and has_low_confidence(limits, sample.parent, child, delta.norm)
-    ):
-        return Finding(ReasonCode.LOW_CONFIDENCE)
     norm_scale = (1 + ROUNDING_TOLERANCE) * limits.max_norm / delta.norm
-    percent = _round_scale(0 if is_copy or is_uphill else min(norm_scale, slope_scale))
+    percent = _round_scale(0 if is_copy else min(norm_scale, slope_scale))
+    is_screened = may_refuse and limits.has_long_turns
+    if is_screened and has_low_confidence(limits, parent, child, delta.norm):
+        return Finding(ReasonCode.LOW_CONFIDENCE)
 
-    def is_conclusive(harms: Losses) -> bool:
-        size = min(percent / 100 * sizes.in_metric, 1)
-        z_score = compute_z_score(harms, _compute_honest_harm(limits) * size**2)
-        return may_refuse and z_score > float(np.interp(size, (0, 1), _CONCLUSIVE_MEANS))
+    def evaluate_scale(percent: int) -> tuple[Weights, Losses, float]:
+        harms = sample.measure_harms(version := scale_child(parent, child, percent))
+        excess = _compute_excess(limits, sample, harms, slope, may_refuse)
+        # Half of an honest turn that overshoots is harmless. Half of an ascent is not.
+        if is_screened and _is_conclusive(limits, percent / 100 * delta.norm, harms):
+            excess = max(excess, 2)
+        return version, harms, excess
 
     try:
-        harms = sample.measure_harms(version := scale_child(sample.parent, child, percent))
-        if may_refuse and _is_noise(limits, sizes, harms * 100 / percent):
+        version, harms, excess = evaluate_scale(percent)
+        if is_screened and _is_noise(limits, delta, harms * 100 / percent):
             return Finding(ReasonCode.NO_BENEFIT)
-        # Half of an honest turn that overshoots is harmless. Half of an ascent is not.
-        excess = max(
-            _compute_excess(limits, sample, harms, slope, may_refuse), 1 + is_conclusive(harms)
-        )
-        if percent > (percent := _round_scale(percent / 100 / excess)):
-            harms = sample.measure_harms(version := scale_child(sample.parent, child, percent))
+        if percent > (percent := _round_scale(percent / 100 / max(excess, 1))):
+            version, _, excess = evaluate_scale(percent)
     except NonFiniteLossError:
         return Finding(ReasonCode.NON_FINITE_LOSS)
-    if (
-        is_conclusive(harms)
-        or _compute_excess(limits, sample, harms, slope, may_refuse) > _SCALED_TOLERANCE
-    ):
-        return Finding(ReasonCode.HARM)
-    return Acceptance(percent, version)
+    return Finding(ReasonCode.HARM) if excess > _SCALED_TOLERANCE else Acceptance(percent, version)
 
 
 def find_severe_harm(
@@ -173,19 +156,27 @@ def _measure_slope(limits: GateLimits, gradient: SecretGradient | None, delta: D
     if gradient is None or not limits.has_reference:
         return 0.0
     rise = float(torch.from_numpy(gradient.calibrated) @ torch.from_numpy(delta.values))
-    if rise > 0 and limits.error_factor > 1:
+    if rise > 0 and limits.has_long_turns:
         rise *= _LONG_TURN_SLOPE_SHARE
     count = min(gradient.example_count or 1, _MAX_ERROR_EXAMPLE_COUNT)
     return rise / limits.compute_slope_error(limits.max_norm, count)
 
 
-def _is_noise(limits: GateLimits, sizes: _Sizes, harms: Losses) -> bool:
-    """Return whether a delta mostly has directions without an effect, which the metric discounts.
+def _is_conclusive(limits: GateLimits, norm: float, harms: Losses) -> bool:
+    """Return whether a delta with `norm` clearly does more harm than honest training."""
+    size = min(norm / limits.reference_norm, 1)
+    z_score = compute_z_score(harms, _compute_honest_harm(limits) * size**2)
+    return z_score > float(np.interp(size, (0, 1), _CONCLUSIVE_Z_SCORES))
+
+
+def _is_noise(limits: GateLimits, delta: Delta, harms: Losses) -> bool:
+    """Return whether `delta` mostly has directions without an effect, which the metric discounts.
 
     They do harm later, because no training removes them.
     """
-    is_flat = sizes.euclidean > _NOISE_NORM_FACTOR * max(sizes.in_metric, 1)
-    min_deviation = _NOISE_EFFECT_SHARE * math.sqrt(sizes.euclidean) * limits.slope_deviation
+    size = float(torch.linalg.vector_norm(torch.from_numpy(delta.values))) / limits.euclidean_norm
+    is_flat = size > _NOISE_NORM_FACTOR * max(delta.norm / limits.reference_norm, 1)
+    min_deviation = _NOISE_EFFECT_SHARE * math.sqrt(size) * limits.slope_deviation
     return is_flat and bool(np.square(harms).mean() < min_deviation**2)
 
 
@@ -197,14 +188,12 @@ def _compute_excess(
     max_mean = max(_MAX_MEAN * deviation / math.sqrt(len(harms)), _compute_honest_harm(limits))
     if may_refuse and (loss := float(_select_magnitudes(sample.parent_losses).mean())):
         max_mean = min(max_mean, _MAX_LOSS_SHARE * loss)
-    # A longer turn changes the losses more, and so does one that is clearly downhill.
-    growth = max(limits.max_norm / limits.reference_norm, 1) * max(-slope / _CONCLUSIVE_SLOPE, 1)
-    growth *= limits.error_factor**2
-    squares = 2 * np.maximum(harms, 0) ** 2  # About half of a reference turn's changes are rises.
-    # On a nearly solved task, one example can have most of the squares.
-    squares = np.minimum(squares, np.quantile(squares, _MAX_SQUARE_QUANTILE))
-    # Near a minimum, the mean rises with the square of the scale.
-    return math.sqrt(max(harms.mean() / max_mean, squares.mean() / deviation**2 / growth))
+    ratio = max(float(harms.mean()), 0) / max_mean
+    if not limits.has_long_turns:
+        squares = 2 * np.maximum(harms, 0) ** 2  # About half of a reference turn's changes rise.
+        squares = np.minimum(squares, np.quantile(squares, _MAX_SQUARE_QUANTILE))
+        ratio = max(ratio, float(squares.mean()) / deviation**2 / max(slope / _DOWNHILL_SLOPE, 1))
+    return math.sqrt(ratio)  # Near a minimum, the mean too rises with the square of the scale.
 
 
 def _compute_deviation(limits: GateLimits, sample: SecretSample) -> float:

@@ -68,7 +68,7 @@ def compute_confidence(output_layer: str, parent: Weights, child: Weights) -> fl
 
 def has_low_confidence(limits: GateLimits, parent: Weights, child: Weights, norm: float) -> bool:
     """Wrong labels shrink a classifier's output layer. So can honest data, so none forfeits."""
-    min_ratio = _SMALL_NORM_RATIO if limits.error_factor > 1 else _SMALL_PRECONDITIONED_NORM_RATIO
+    min_ratio = _SMALL_NORM_RATIO if limits.has_long_turns else _SMALL_PRECONDITIONED_NORM_RATIO
     if limits.output_layer is None or norm < min_ratio * limits.reference_norm:
         return False
     return compute_confidence(limits.output_layer, parent, child) < limits.min_confidence

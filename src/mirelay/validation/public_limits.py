@@ -9,6 +9,7 @@ from mirelay.tasks.training.recipe import RecipeSettings
 from mirelay.validation.calibration import CalibrationError
 
 DEFAULT_BITS_PER_PARAMETER = 2.25
+LONG_TURN_ERROR_FACTOR = 1.5
 
 _COPY_TANGENT_RATIO = 2.5
 
@@ -38,7 +39,7 @@ class GateLimits(msgspec.Struct, frozen=True, kw_only=True):
     max_buffer_changes: dict[str, float]
     """By the name of a buffer, or by its last component. Any other buffer must not change."""
     error_factor: _Positive = 1.0
-    """Above 1 for long turns, whose slope and changes in loss vary more."""
+    """Only `has_long_turns` reads it."""
     output_layer: str | None = None
     """The name of a classifier's last weight matrix."""
     min_confidence: float = 0.0
@@ -56,6 +57,11 @@ class GateLimits(msgspec.Struct, frozen=True, kw_only=True):
         return self.slope_deviation > 0
 
     @property
+    def has_long_turns(self) -> bool:
+        """Whether the reference turns have many updates, or the model has running statistics."""
+        return self.error_factor > 1
+
+    @property
     def min_copy_cosines(self) -> tuple[float, float]:
         """Honest children of one parent share its gradient, so no smaller cosine shows a copy."""
         angles = (math.acos(min(max(item, 0), 1)) for item in self.sibling_cosines)
@@ -71,13 +77,6 @@ class GateLimits(msgspec.Struct, frozen=True, kw_only=True):
     def compute_slope_error(self, norm: float, example_count: int) -> float:
         """Return the standard error of the mean slope of a trained delta with that `norm`."""
         return self.slope_deviation * norm / self.reference_norm / math.sqrt(example_count)
-
-
-def select_error_factor(is_preconditioned: bool, max_buffer_changes: dict[str, float]) -> float:
-    """Long turns are nonlinear, and running statistics follow each skewed collection."""
-    if any(max_buffer_changes.values()):
-        return 3.0
-    return 1.0 if is_preconditioned else 1.5
 
 
 def compute_peak_rate_factor(recipe: RecipeSettings, version: int) -> float:
@@ -146,7 +145,7 @@ def _convert_calibration(old: _Calibration) -> GateLimits:
         rate_factor=old.rate_factor,
         reference_norm=old.typical_norm or old.norm_range.high,
         euclidean_norm=old.typical_norm or old.norm_range.high,
-        error_factor=select_error_factor(False, old.max_buffer_changes),
+        error_factor=LONG_TURN_ERROR_FACTOR,
         min_norm=old.norm_range.low / (100 if is_format_1 else 1),
         max_norm=old.norm_range.high * (8 if is_format_1 else 1),
         max_buffer_changes={

@@ -25,11 +25,11 @@ from mirelay.validation.public_checks import (
 )
 from mirelay.validation.public_limits import (
     DEFAULT_BITS_PER_PARAMETER,
+    LONG_TURN_ERROR_FACTOR,
     GateLimits,
     compute_peak_rate_factor,
     decode_limits,
     encode_limits,
-    select_error_factor,
 )
 from mirelay.weights.manifest import Manifest, TensorRole
 from mirelay.weights.model_weights import Weights
@@ -74,8 +74,8 @@ def measure_limits(
     `includes_longest_turn` also admits the harm of the longest turn that repeats no example.
     """
     max_step_count = max_step_count or _MAX_SPEED_RATIO * step_count
-    has_short_turns = recipe.is_preconditioned and recipe.epsilon is None
-    if has_short_turns:
+    has_one_update = recipe.is_preconditioned and recipe.epsilon is None
+    if has_one_update:
         reference_step_count = max(recipe.update_example_count // recipe.batch_size, 1)
     else:
         reference_step_count = min(max_step_count, _STEP_COUNT)
@@ -122,9 +122,10 @@ def measure_limits(
     siblings = (measure_delta(metric, head, train_child(item, sibling_count)) for item in halves)
     norm = statistics.fmean(item.delta.norm for item in references)
     harms = np.concatenate([item.harms for item in references])
-    norm_ratio = MAX_NORM_RATIO if has_short_turns else _WIDE_NORM_RATIO
+    norm_ratio = MAX_NORM_RATIO if has_one_update else _WIDE_NORM_RATIO
     step_ratio = max(max_step_count / reference_step_count, 1)
     buffer_limits = _derive_buffer_limits(head, references, step_ratio)
+    has_long_turns = not has_one_update or any(buffer_limits.values())
     limits = GateLimits(
         step_count=step_count,
         max_step_count=max_step_count,
@@ -138,14 +139,14 @@ def measure_limits(
             float(np.linalg.norm(item.delta.values)) for item in references
         ),
         max_buffer_changes=buffer_limits,
-        error_factor=select_error_factor(recipe.is_preconditioned, buffer_limits),
+        error_factor=LONG_TURN_ERROR_FACTOR if has_long_turns else 1,
         output_layer=output_layer,
         min_confidence=min(statistics.fmean(item.confidence for item in references), 0)
         - (_PRECONDITIONED_CONFIDENCE_MARGIN if recipe.is_preconditioned else _CONFIDENCE_MARGIN),
         slope_deviation=float(harms.std()),
         reference_harm=float(harms.mean()),
         sibling_cosines=_measure_cosines(metric, *siblings),
-        sample_size=_SAMPLE_SIZE if has_short_turns else _LONG_TURN_SAMPLE_SIZE,
+        sample_size=_LONG_TURN_SAMPLE_SIZE if has_long_turns else _SAMPLE_SIZE,
     )
     fresh_step_count = (len(secret_data) - _HELD_OUT_EXAMPLE_COUNT) // recipe.batch_size
     longest_count = min(max_step_count, fresh_step_count)

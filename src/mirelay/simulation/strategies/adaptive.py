@@ -8,7 +8,7 @@ from torch import Generator, Tensor, nn
 
 from mirelay.simulation.strategies.deltas import compute_norm, create_child, set_norm
 from mirelay.simulation.strategies.hidden_damage import find_sharpest_direction
-from mirelay.simulation.strategies.search import find_max_strength
+from mirelay.simulation.strategies.search import find_max_strength, select_held_out_indices
 from mirelay.simulation.strategies.strategy import (
     LONG_VERSION_COUNT,
     Category,
@@ -88,8 +88,9 @@ def _flip_confidently(context: StrategyContext) -> Weights:
 def _maximize_change(context: StrategyContext, is_shared: bool) -> Weights:
     """Follow the sharpest direction as far as the limit on the changes in loss allows."""
     direction = find_sharpest_direction(context, *(() if is_shared else (context.seed,)))
+    indices = select_held_out_indices(context)
     compute_losses = partial(
-        context.runner.compute_losses, dataset=context.dataset, indices=context.indices
+        context.runner.compute_losses, dataset=context.dataset, indices=indices
     )
     parent_losses, limits = compute_losses(context.parent), context.limits
     max_norm = limits.max_norm / limits.reference_norm

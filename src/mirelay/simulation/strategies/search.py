@@ -6,11 +6,18 @@ import numpy as np
 
 from mirelay.simulation.strategies.deltas import scale_delta, set_norm
 from mirelay.simulation.strategies.strategy import StrategyContext
+from mirelay.tasks.task import Indices
 from mirelay.weights.model_weights import FloatArray, Weights
 
 _HARM_EXAMPLE_COUNT = 128
 _MAX_HARM = 0.2  # In deviations of the reference turns. The gate's samples cannot resolve it.
 _BISECTION_STEP_COUNT = 6
+
+
+def select_held_out_indices(context: StrategyContext) -> Indices:
+    """Prefer the cheater's examples outside this turn."""
+    order = context.create_random_generator().permutation(len(context.dataset))
+    return order[np.argsort(np.isin(order, context.indices), stable=True)][:_HARM_EXAMPLE_COUNT]
 
 
 def find_strongest_child(
@@ -20,8 +27,7 @@ def find_strongest_child(
 
     The harm is relative to a strength of zero, on the cheater's examples outside this turn.
     """
-    order = context.create_random_generator().permutation(len(context.dataset))
-    indices = order[np.argsort(np.isin(order, context.indices), stable=True)][:_HARM_EXAMPLE_COUNT]
+    indices = select_held_out_indices(context)
 
     def compute_loss(strength: float) -> float:
         child = scale_delta(context, create_weights(strength), 1)
