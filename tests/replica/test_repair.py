@@ -14,6 +14,7 @@ from aiohttp.test_utils import TestServer
 
 from mirelay.client.transfers import describe_blob
 from mirelay.consensus.peers import PeerDirectory
+from mirelay.protocol.api import UploadPart
 from mirelay.protocol.node_config import Peer
 from mirelay.replica.blobs import fetcher, scrubber
 from mirelay.replica.blobs.served_files import ServedFiles
@@ -243,3 +244,23 @@ async def test_deleted_blobs_count_as_missing_without_the_scrubber(
         host.store.get_path(blobs[0].hash).parent.rmdir()
     await host.run_until(lambda: host.inventory.missing_count)
     assert host.inventory.missing_count == 19 + is_directory_deleted
+
+
+async def test_entry_that_precedes_its_forwarded_upload_starts_no_download(host, monkeypatch):
+    blob, is_sent = describe_blob(b"upload"), asyncio.Event()
+    download = AsyncMock()
+
+    async def poll_uploads(session, url, cursors):
+        await is_sent.wait()
+        is_sent.clear()
+        return [UploadPart(blob, 0, b"upload", is_stored=False)]
+
+    monkeypatch.setattr(fetcher, "_FIRST_PART_TIMEOUT_S", 3600)
+    monkeypatch.setattr(fetcher, "poll_uploads", polls := AsyncMock(side_effect=poll_uploads))
+    monkeypatch.setattr(host.repair.fetcher, "_download_blob", download)
+    await host.run_until(lambda: polls.called)
+    host.held_blobs = [blob]
+    await host.run_until(lambda: host.repair.fetcher._awaited_upload[0] or download.called)
+    is_sent.set()
+    await host.run_until(lambda: host.inventory.is_stored(blob))
+    assert not download.called

@@ -27,6 +27,7 @@ _CONNECT_TIMEOUT_S = 2.0
 _CONNECTED_PEER_FACTOR = 3  # A peer that answers consensus is not paused, but may be slow.
 _READ_TIMEOUT_S = 3.0
 _FETCH_RETRY_DELAY_S = 0.2
+_FIRST_PART_TIMEOUT_S = 0.2  # A download would take a round trip of its own.
 _LEADER_CHECK_INTERVAL_S = 0.05
 # A download that falls behind this rate by more than the time slice continues at the next peer.
 _EXPECTED_BYTES_PER_S = 1_000_000
@@ -65,6 +66,7 @@ class BlobFetcher:
         self._archive = archive
         self._fetching_hashes: set[str] = set()
         self._upload_offsets: dict[BlobReference, int] = {}  # Of those that the leader lists.
+        self._awaited_upload: tuple[BlobReference | None, float] = None, 0.0  # With its deadline.
         self._polled_leader_id: int | None = None  # Of the poll for uploads that is in flight.
         # It multiplies the timeouts and the time slice, and divides the concurrency, because each
         # abandoned download wastes the bytes in flight (journal/bugs/U17-*.md).
@@ -174,12 +176,20 @@ class BlobFetcher:
         return blob.hash not in self._fetching_hashes and not self._core.inventory.is_stored(blob)
 
     def _should_repair(self, blob: BlobReference) -> bool:
-        """The last part of an upload can arrive just after the entry that names it."""
-        is_polled = self._polled_leader_id is not None and (
-            self._polled_leader_id == self._core.node.leader_id
-        )
-        is_arriving = is_polled and 0 < self._upload_offsets.get(blob, 0) < blob.size_bytes
-        return not is_arriving and self._should_fetch(blob) and self._core.is_blob_needed(blob)
+        is_needed = self._should_fetch(blob) and self._core.is_blob_needed(blob)
+        return is_needed and not self._is_arriving(blob)
+
+    def _is_arriving(self, blob: BlobReference) -> bool:
+        """The last or only part of an upload can arrive just after the entry that names it."""
+        if self._polled_leader_id is None or self._polled_leader_id != self._core.node.leader_id:
+            return False
+        if offset := self._upload_offsets.get(blob, 0):
+            return offset < blob.size_bytes
+        if self._core.held_blobs != [blob]:  # A follower that catches up gets no parts.
+            return False
+        if self._awaited_upload[0] != blob:
+            self._awaited_upload = blob, time.monotonic() + _FIRST_PART_TIMEOUT_S
+        return time.monotonic() < self._awaited_upload[1]
 
     async def _repair_blob(self, blob: BlobReference) -> None:
         try:
