@@ -23,9 +23,9 @@ The strict step converts a record before the parser of format 6 reads it, so tha
 
 ## Messenger exports
 
-Three layouts of a time and a sender cover the 22 samples in the tests, which are model-written from the formats of WhatsApp, Telegram, Signal, Discord, Slack, iMessage, LINE, KakaoTalk, QQ and IRC.
-Without a date, senders must recur, which separates a schedule. Of 3,158 documentation files of installed packages (31 MB, 2.4 s), 3 were skipped: subtitles, a log and a changelog with times.
-The first version normalized every line, and took 7.5 s. An export without times is not recognized.
+Three layouts of a time and a sender cover the samples in the tests, which are model-written from the formats of WhatsApp, Telegram, Signal, Discord, Slack, iMessage, LINE, KakaoTalk, QQ and IRC.
+Without a date, senders must recur, which separates a schedule. Of 3,165 documentation files (31 MB, 2.1 s), 4 were skipped: subtitles, a log and two changelogs.
+The first version normalized every line, and took 7.5 s. Most exports without times are not recognized.
 
 ## Audio
 
@@ -45,6 +45,16 @@ A recording of 3 s was damaged at 100 random positions (seed 100). The table cou
 A stream without a duration that ends between two frames is a valid file. Zeros inside PCM look like the pause of an edited recording. Only the limit of 30 letters a second can catch those.
 
 **Failed.** FFmpeg's flag for a corrupt packet refused complete streamed WAV files, and detected no further cut. Comparing an ADTS frame with its declared size gained nothing, because the accepted cuts were inside the header.
+
+**A wrong guess.** The first rule for a zeroed end assumed that speech always fades. An independent, model-run test found that it refused about 60% of eSpeak NG's clean files.
+It now needs 0.75 s of zeros after 3 ms at over 0.5% of the peak power. Of 100 synthesized sentences (seed 101, also used to choose that share) it refuses 0, also with 2 s of padding, and 64 after half is zeroed. At 5% it found 29.
+The table's column for zeros is for a steady signal.
+
+## The independent test
+
+Its 645 cases of its own found further triggers in the first version: media named by a value (`url: cat.jpg`), verdicts nested in `metadata`, any word before `_at` or `_count`, a `title` that the prompt refers to,
+messages in reverse order, repeated JSON keys, interrupted replies in ChatGPT's export, WhatsApp's times in further locales, note lines in transcripts, and hum. Those are now skipped.
+Still used are a wrong or partial transcript, loud noise or a tone, a wrong sample rate, a language given by name, a table with unknown column names in a `.txt` file, and three layouts of meeting or team chats.
 
 ## Templates
 

@@ -12,11 +12,12 @@ from mirelay.tasks.sequences.examples import UnusableError
 from mirelay.tasks.speech.audio import decode_audio
 from mirelay.tasks.text.formats import TextFormat, use_text_format
 from tests.support.known_bugs import expect_failure
-from tests.support.tasks.speech import task  # noqa: F401
+from tests.support.tasks.speech import import_speech, task  # noqa: F401
 from tests.tasks.sequence_models import read_examples, write_records, write_tone
 
 RATE = 48_000
 TONE = 0.4 * np.sin(np.arange(3 * RATE) / 20) + np.random.default_rng(0).normal(0, 0.02, 3 * RATE)
+FADING_TONE = TONE * np.linspace(2, -2, len(TONE)).clip(0)
 
 
 def write_recording(path, channels, codec="pcm_f32le", options=None, shift=lambda time_s: time_s):
@@ -46,6 +47,16 @@ def require_skipped(task, directory, reason):  # noqa: F811
         *("0.000000\t1.000000\tJa", "[00:00.000 --> 00:01.000] Ja", "0:00\nJa", "0 16000 Ja"),
         *("0,900,Ja", "0.0s - 0.9s Ja", "Ja 0.1 0.9", "12:34 Ja", "Speaker 1: Ja", "ANN: Ja"),
         *("Ann: Ja", "Ja [laughs]", "Ja (Applaus)", "<unk> Ja", "*hust* Ja", "♪ Ja", ">> Ja"),
+        *(
+            "Ann Example\nJa",
+            "Q. Ja",
+            "ANN - Ja",
+            "00m01s Ja",
+            "++NOISE++ Ja",
+            "b'Ja'",
+            "Ja Bo: so",
+        ),
+        *("Ja.\nConfidence 0.9", "Ja.\n是。", "S1 Ja"),
         *('{"text": "Ja"}', "clip1 Ja", "clip1|Ja", "Ja %hesitation", "N/A", "...", "J\ufffd"),
     ],
 )
@@ -77,6 +88,9 @@ def test_punctuation_and_numbers_are_spoken(task, tmp_path, text):  # noqa: F811
         ({"timestamp": [0.3, 1.2]}, "'timestamp'"),
         ({"channel": 1}, "'channel'"),
         ({"up_votes": 1, "down_votes": 1}, "down_votes"),
+        ({"num_samples": 16_000}, "only a part"),
+        ({"sentence": "Nein"}, "different transcripts"),
+        ({"task": "translate"}, "translation"),
         ({"weight": 0}, "exempts"),
     ],
 )
@@ -84,6 +98,14 @@ def test_doubtful_row_is_listed(task, tmp_path, fields, reason):  # noqa: F811
     write_tone(tmp_path / "clip1.wav", seconds=3)
     write_records(tmp_path / "rows.jsonl", {"path": "clip1.wav", "text": "Ja"} | fields)
     require_skipped(task, tmp_path, reason)
+
+
+def test_row_must_have_the_language_of_the_network(tmp_path):
+    speech = import_speech(tmp_path, language="de")[0].task
+    for name in ("de-AT", "fr"):
+        write_tone(tmp_path / f"data/{name}.wav")
+    (tmp_path / "data/a.csv").write_text("path,text,locale\nde-AT,Ja,de-AT\nfr,Oui,fr")
+    assert list(read_examples(speech, tmp_path / "data")[1]) == ["fr.wav"]
 
 
 def test_transcript_must_fit_the_duration(task, tmp_path):  # noqa: F811
@@ -118,6 +140,8 @@ def test_common_layout_is_used(task, tmp_path, name, text):  # noqa: F811
         ([TONE, -0.99 * TONE], "cancel"),
         ([TONE, np.where(np.arange(len(TONE)) < RATE, -TONE, TONE)], "cancel"),
         (TONE / 1000, "silent"),
+        (TONE / 100, "steady noise"),
+        (0.1 * np.sin(np.arange(RATE) * 2 * np.pi * 50 / RATE), "hum"),
         (np.full(RATE, 0.3), "silent"),
         (np.arange(RATE) == RATE - 999, "silent"),
         (TONE * 32768, "full scale"),
@@ -134,7 +158,8 @@ def test_inaudible_conversion_is_refused(tmp_path, channels, reason):
 
 
 @pytest.mark.parametrize(
-    "channels", [[TONE, 0 * TONE], TONE / 100, TONE * np.linspace(2, -2, len(TONE)).clip(0)]
+    "channels",
+    [[TONE, 0 * TONE], FADING_TONE, FADING_TONE / 100, TONE * (np.arange(len(TONE)) < 2.7 * RATE)],
 )
 def test_quiet_or_padded_recording_is_decoded(tmp_path, channels):
     assert len(decode_audio(write_recording(tmp_path / "a.wav", channels))) == 48_000

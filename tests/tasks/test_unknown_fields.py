@@ -59,6 +59,19 @@ def create_chatgpt_export(**reply_fields):
         (PAIR | {"choices": ["Yes", "No"]}, "'choices'"),
         (PAIR | {"imageId": 7}, "'imageid'"),
         (PAIR | {"document_url": "a.pdf"}, "'document_url'"),
+        (PAIR | {"file_name": "1.png"}, "'file_name'"),
+        (PAIR | {"metadata": {"a": [{"isCorrect": False}]}}, "'metadata'"),
+        (PAIR | {"meta": json.dumps({"images": ["a"]})}, "'meta'"),
+        (PAIR | {"tags": ["rejected"]}, "'tags'"),
+        (PAIR | {"question": "Use the title.", "title": "Bees"}, "'title'"),
+        (
+            {"messages": [x | {"time": 9 - i} for i, x in enumerate(CONVERSATION["messages"])]},
+            "order",
+        ),
+        ({"author": "Ann", "date": "2024", "text": "Hi there"}, "messenger"),
+        (PAIR | {"deleted_at": "2024"}, "'deleted_at'"),
+        (PAIR | {"question": "Translate to French", "source": "Hello"}, "'source'"),
+        (create_conversation("See <|image_1|> here", "Yes"), "refers to an image"),
         (PAIR | {"valid": False}, "'valid'"),
         (PAIR | {"rating": 1}, "'rating'"),
         (PAIR | {"output": "No"}, "'answer'"),
@@ -108,6 +121,7 @@ def test_ordinary_record_is_used(task, tmp_path, record):  # noqa: F811
     "record",
     [
         create_chatgpt_export(metadata={"attachments": [{"name": "a.pdf"}]}),
+        create_chatgpt_export(metadata={"finish_details": {"type": "max_tokens"}}),
         create_chatgpt_export(recipient="python"),
         create_chatgpt_export(status="in_progress"),
         create_chatgpt_export() | {"gizmo_id": "g"},
@@ -141,6 +155,8 @@ def test_skipped_record_still_excludes_its_copy(task, tmp_path, record):  # noqa
     ("name", "content", "reason"),
     [
         ("a.csv", b"Hi,Yes\n", "not one of .jsonl"),
+        ("a.txt", b"# Data\n{'prompt': 'Hi', 'completion': 'Yes'}\n", "not valid JSONL"),
+        ("a.txt", b"{\\rtf1 Hi}", "RTF"),
         ("a.parquet", b"PAR1\xff", "not one of .jsonl"),
         ("a.txt", b'"Prompt";"Completion"\r\nHi;Yes\r\n', "CSV or TSV"),
         ("a.txt", b"Title\nid\trole\tcontent\n1\tuser\tHi\n", "CSV or TSV"),
@@ -150,6 +166,12 @@ def test_table_is_not_plain_text(task, tmp_path, name, content, reason):  # noqa
     (tmp_path / name).write_bytes(content)
     texts, reasons = read_examples(task, tmp_path / name)
     assert (texts, reason in reasons[name]) == ([], True)
+
+
+def test_repeated_key_is_listed(task, tmp_path):  # noqa: F811
+    (tmp_path / "a.jsonl").write_text('{"text": "One", "text": "Two"}\n{"text": "Ja", "label": 0}')
+    texts, reasons = read_examples(task, tmp_path)
+    assert (texts, "repeated" in reasons["a.jsonl:1"]) == ([("<s>Ja", "Ja")], True)
 
 
 def test_misnamed_records_are_used(task, tmp_path):  # noqa: F811

@@ -67,6 +67,10 @@ _MAX_BRANCH_COUNT = 16  # An opening with more different next exchanges is a sav
 _TABLE_HEADER = re.compile(r"(?:[\w \"':.-]{0,40}[,;\t|]){1,64}[\w \"'.-]{0,40}")
 _REPLY_COLUMNS = {*REPLY_KEYS, *MESSAGES_KEYS, "assistant", "chosen", "content", "message", "text"}
 _MAX_PREAMBLE_LINE_COUNT = 4
+_OTHER_FORMAT = re.compile(
+    r"""\{\\rtf|version https://git-lfs|(?:.*\n){0,3}?\[?\{["']\w+["']: ?.*\}[,\]]?$""",
+    re.MULTILINE,
+)
 
 
 class ChatReader(ExampleReader):
@@ -119,6 +123,8 @@ class ChatReader(ExampleReader):
         if not has_json_records(path, text):
             if self._is_strict() and _is_table(text):
                 raise UnusableError("a CSV or TSV table; convert it to JSONL")
+            if self._is_strict() and _OTHER_FORMAT.match(text):
+                raise UnusableError("RTF, a Git LFS pointer, or records that are not valid JSONL")
             self._add_text(parse_content(text))
             return ""
         invalid_numbers = set()

@@ -25,7 +25,7 @@ _TEXT_KEYS = (*PROMPT_KEYS, *REPLY_KEYS, *SYSTEM_KEYS, "text")
 _LIST_KEYS = (*MESSAGES_KEYS, "history")
 _TOOL_KEYS = ("tools", "functions", "tool_calls", "function_call")  # The parser refuses them.
 _ASSISTANT_NAMES = ("chatgpt", "ai", "chatbot")
-_NEUTRAL_VALUES = {
+_NEUTRAL_VALUES: dict[str, tuple[str | bool, ...]] = {
     "type": ("text", "input_text", "output_text", "message"),
     "finish_reason": ("stop",),
     "stop_reason": ("end_turn",),
@@ -34,16 +34,33 @@ _NEUTRAL_VALUES = {
     "channel": ("final",),
     "eot": (True,),
     "end_turn": (True,),
-    "ipython": (False,),
+    **dict.fromkeys(("ipython", "redacted", "toxic", "skip_prompt_formatting"), (False,)),
+    "parallel_tool_calls": (False, True),
 }
 # Beside `text`, these mark a message of a messenger's export.
 _MESSENGER_WORDS = {"chat", "channel", "thread", "conversation", "message", "msg", "sender"}
-_MEDIA_PLACEHOLDER = re.compile(r"^<(image|video|audio)>|<(image|video|audio)>$")
+_MAX_POST_LENGTH = 500  # A shorter text with an author and a time is a message too.
+_TIME_KEYS = ("timestamp", "time", "date", "created_at", "createdat", "create_time", "created")
+_MEDIA_PLACEHOLDER = re.compile(
+    r"^<(video|audio)>|<(video|audio)>$|<\|?image[ _]?\d*\|?>|<(img|audio|video)>\S+</|^!\[.*?\]\("
+    r'|^<div class="markdown|^<functioncall>|^\[\{"(role|type|from)": ?"(user|system|text|human)"'
+)
+_FIELD_REFERENCE = re.compile(
+    r"\b(?:the|this|these|given|following|provided) "
+    r"(title|topic|subject|source|url|category|language|keywords|tags|line|document)\b"
+)
+_BARE_INSTRUCTION = re.compile(r"(translate|summari[sz]e|paraphrase|rewrite)( \w+){0,5}[.:]?")
 _TEMPLATE_TEXT = re.compile(
     r"Below is an instruction.{0,160}?request\.|<[^<>\s]*>|\[/?\w+\]|\b\w++:|[\s#]"
     r"|system|user|assistant|model"
 )
-_CHATGPT_INPUT_KEYS = ("attachments", "citations", "content_references", "targeted_reply")
+_CHATGPT_INPUT_KEYS = (
+    "attachments",
+    "citations",
+    "content_references",
+    "targeted_reply",
+    "search_result_groups",
+)
 
 
 def parse_record(record: Any) -> tuple[dict[str, Any], list[Message] | None]:
@@ -57,14 +74,29 @@ def parse_record(record: Any) -> tuple[dict[str, Any], list[Message] | None]:
     }
     if (messages := parse_conversation(fields)) is None and "text" not in fields:
         return fields, None
+    if messages is None and "label" in fields and str(fields["label"]).lower() != "false":
+        del fields["label"]  # It is the text's class.
     if name := find_mask(fields):
         raise UnusableError(f"its field {name!r} exempts it from training")
-    if messages is None and any(_MESSENGER_WORDS.intersection(split_field_name(k)) for k in record):
+    if messages is None and _is_messenger_record(record, fields):
         raise UnusableError("looks like a message from a messenger's export")
     _require_fields(record, *(["text"] if messages is None else _list_read_keys(fields, messages)))
     if any(_MEDIA_PLACEHOLDER.search(item.content) for item in messages or ()):
-        raise UnusableError("refers to an image, video or recording")
+        raise UnusableError("refers to an image or other media, or has a message in HTML or JSON")
+    prompts = " ".join(item.content for item in messages or () if item.role != "assistant").lower()
+    for name in _FIELD_REFERENCE.findall(prompts):
+        if str(get_first_value(fields, name, f"{name}_id") or "").lower() not in prompts:
+            raise UnusableError(f"its prompt may refer to its field {name!r}")
+    if "source" in fields and "input" not in fields and _BARE_INSTRUCTION.fullmatch(prompts):
+        raise UnusableError("its prompt may refer to its field 'source'")
     return fields, messages
+
+
+def _is_messenger_record(record: Mapping[str, Any], fields: Mapping[str, Any]) -> bool:
+    is_post = "author" in fields and get_first_value(fields, *_TIME_KEYS) is not None
+    return (is_post and len(str(fields["text"])) < _MAX_POST_LENGTH) or any(
+        _MESSENGER_WORDS.intersection(split_field_name(key)) for key in record
+    )
 
 
 def _list_read_keys(fields: Mapping[str, Any], messages: Sequence[Message]) -> list[str]:
@@ -101,6 +133,14 @@ def _convert_value(key: str, value: Any) -> Any:
         {item["role"] for item in messages if item["name"]}
     ):
         raise UnusableError("has several names for one role")
+    originals = list(map(normalize_record, value))
+    for name in (*_TIME_KEYS, "index", "idx", "turn"):
+        texts = [str(item[name]).partition(".")[0] for item in originals if item.get(name)]
+        if texts != sorted(texts, key=lambda text: (len(text), text)):
+            raise UnusableError(f"its messages are not in the order of their field {name!r}")
+    for name in ("conversation_id", "session_id", "model"):
+        if len({str(item[name]) for item in originals if item.get(name)}) > 1:
+            raise UnusableError(f"its messages differ in their field {name!r}")
     return messages
 
 
@@ -162,6 +202,9 @@ def _list_chatgpt_messages(conversation: Mapping[str, Any]) -> list[Any]:
         )
         if content.get("content_type") != "text" or any(map(metadata.get, _CHATGPT_INPUT_KEYS)):
             raise UnusableError("has attachments, citations or a message that is not text")
+        ending = normalize_record(metadata.get("finish_details", {})).get("type", "stop")
         if content.get("parts") != [""]:
+            if ending != "stop" or metadata.get("is_visually_hidden_from_conversation"):
+                raise UnusableError("has a hidden or interrupted message")
             messages.append(message | {"role": author.get("role"), "content": content.get("parts")})
     return messages[::-1]

@@ -32,7 +32,16 @@ from mirelay.tasks.text.formats import TextFormat, is_format_at_least
 from mirelay.tasks.text.secrets import has_secret
 
 _MAX_DATASET_BYTES = 1 << 30  # 9 hours of audio.
-_JSON_DECODER = json.JSONDecoder(strict=False, parse_int=str, parse_float=str)
+
+
+def _create_object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
+    """The added field has no text, so only `require_known_fields` notices it."""
+    return fields if len(fields := dict(pairs)) == len(pairs) else fields | {"(repeated)": True}
+
+
+_JSON_DECODER = json.JSONDecoder(
+    strict=False, parse_int=str, parse_float=str, object_pairs_hook=_create_object
+)
 
 
 class Example(NamedTuple):

@@ -1,8 +1,10 @@
 """Decides whether a reader may ignore a field of a record (journal/fail-closed-readers.md)."""
 
 import functools
+import json
 import re
 from collections.abc import Collection, Mapping
+from contextlib import suppress
 from typing import Any
 
 from mirelay.tasks.sequences.examples import UnusableError
@@ -11,23 +13,37 @@ from mirelay.tasks.sequences.examples import UnusableError
 _METADATA_WORD = re.compile(
     r"ids?|u?uid|guid|key|idx|index|no|num|number|row|line|hash|sha\d*|md5|checksum"
     r"|source|origin|dataset|corpus|subset|split|dump|version|ur[il]|link|licen[cs]e"
-    r"|time|timestamp|ts|date|datetime|at|created|updated|modified|published|year|timezone"
+    r"|time|timestamp|ts|date|datetime|created|updated|modified|published|year|timezone"
     r"|language|lang|locale|country|region|category|topic|subject|domain|task|tag|title|difficulty"
-    r"|author|annotator|model|generator|provider|count|len|length|size|tokens|usage|latency"
-    r"|temperature|seed"
+    r"|author|annotator|model|generator|provider|len|length|size|tokens|usage|latency"
+    r"|temperature|seed|turns?|added|intent"
 )
 _METADATA_NAME = re.compile(
-    r"file_?(path|name)|source_file|(dataset|source|model|task|author)_(name|type)|created_(by|utc)"
+    r"file_?(path|name|size)|source_file|(dataset|source|model|task|author)_(name|type)|created_(by|utc)"
     r"|language_score|top_p|(latency|timestamp)_ms|unnamed_0|index_level_0|(page|repo)_url"
+    r"|lang(uage)?_code|annotation_type|(token|word|char|character|message|turn|sentence|view)_count"
+    r"|(created|updated|modified|published|added|collected|recorded|generated|started|ended|sent)_at"
 )
 _LIST_WORDS = frozenset(("tags", "keywords", "topics", "categories", "sources", "languages"))
 _CONTAINER_WORDS = frozenset(("metadata", "meta"))
-# With one of these, a field such as `image_id` or `start_time` refers to something that is missing.
-_REFERENCE_WORD = re.compile(
-    r"(image|img|photo|video|audio|media|attachment|pdf|table|db|context|passage|tool|function"
-    r"|choice|option|parent|previous|reply|target|label|correct|best|chosen|rejected|mask"
-    r"|loss|train|reward|start|begin|end|stop|offset|from|to)s?|documents"
+# These name a missing input or a verdict, also inside `metadata`.
+_CRITICAL_WORD = re.compile(
+    r"(image|img|photo|screenshot|figure|video|audio|media|attachment|table|db|context|passage|tool"
+    r"|function|choice|correct|incorrect|chosen|rejected|reward|rating|feedback|(down)?vote)s?"
+    r"|documents|files|retrieved|chart|system|truncated|score|valid|deleted|flagged|offset"
 )
+# With one of these, a field such as `parent_id` or `start_time` refers to something missing.
+_REFERENCE_WORD = re.compile(
+    rf"{_CRITICAL_WORD.pattern}|(pdf|file|option|parent|previous|reply|target|label|best|mask|loss"
+    r"|train|channel|track|start|begin|end|stop|from|to)s?"
+)
+_CRITICAL_VALUE = re.compile(
+    r"\.(?:jpe?g|png|gif|webp|bmp|tiff?|heic|svg)(?:\?|$)|^data:"
+    r"|^\d+[.:][\d.]+ ?[,-] ?\d+[.:][\d.]+$"
+    r"|^(?:rejected|invalid(?:ated)?|incorrect|deleted|thumbs.?down|do.?not.?train)$",
+    re.IGNORECASE,
+)
+_MEDIA_NAME = re.compile(r"\.(?:wav|mp3|flac|m4a|ogg|mp4|mov|webm)$", re.IGNORECASE)
 _WORD = re.compile(r"[A-Z]+(?![a-z])\d*|[^\W_][^\W_A-Z]*")
 _PROSE = re.compile(r"\S+(?:\s+\S+){2,}[.?!]$|\S+(?:\s+\S+){5}|[\u3002\uff01\uff1f]")
 _EMPTY_TEXTS = ("", "[]", "{}", "null")
@@ -90,12 +106,10 @@ def split_field_name(key: str) -> tuple[str, ...]:
 def _is_metadata(key: str, value: Any, other_words: Collection[str]) -> bool:
     *modifiers, word = words = split_field_name(key) or ("index",)  # As pandas writes it.
     if word in _CONTAINER_WORDS:
-        inner = value if isinstance(value, Mapping) else {}
-        names = {name.lower(): item for name, item in inner.items() if not is_empty(item)}
-        return not (any(map(_REFERENCE_WORD.fullmatch, names)) or find_mask(names))
-    if any(_REFERENCE_WORD.fullmatch(item) and item not in other_words for item in modifiers):
-        return False
+        return not _has_critical_field(value, _REFERENCE_WORD if other_words else _CRITICAL_WORD)
     is_named = bool(_METADATA_NAME.fullmatch("_".join(words)))
+    if not is_named and any(_REFERENCE_WORD.fullmatch(x) for x in {*modifiers} - {*other_words}):
+        return False
     if word in ("url", "uri", "link") and not all(map(_METADATA_WORD.fullmatch, modifiers)):
         return is_named
     if isinstance(value, Mapping):
@@ -111,6 +125,27 @@ def _is_metadata(key: str, value: Any, other_words: Collection[str]) -> bool:
     is_listed = is_named or bool(_METADATA_WORD.fullmatch(word)) or word in other_words
     # A field such as `source` can also hold the text to translate or summarize.
     return (word in _LIST_WORDS or (is_listed and not isinstance(value, list))) and all(
-        isinstance(item, str) and (word in ("title", "topic") or not _PROSE.search(item[:200]))
+        isinstance(item, str)
+        and (word in ("title", "topic") or not _PROSE.search(item[:200]))
+        and not _CRITICAL_VALUE.search(item)
+        and ("audio" in other_words or not _MEDIA_NAME.search(item))
         for item in (value if isinstance(value, list) else [value])
     )
+
+
+def _has_critical_field(metadata: Any, word_pattern: re.Pattern[str]) -> bool:
+    pending = [metadata]
+    while pending:
+        if isinstance(value := pending.pop(), str) and value.startswith("{"):
+            with suppress(ValueError, RecursionError):
+                value = json.loads(value)
+        if isinstance(value, list):
+            pending += value
+        elif isinstance(value, Mapping):
+            fields = {key: item for key, item in value.items() if not is_empty(item)}
+            words = (word for key in fields for word in split_field_name(key))
+            is_cut = fields.get("finish_reason", "stop") != "stop"
+            if is_cut or any(map(word_pattern.fullmatch, words)) or find_mask(fields):
+                return True
+            pending += fields.values()
+    return False

@@ -10,7 +10,10 @@ _MIN_LEVEL, _MIN_AUDIBLE_COUNT = 0.001, 4  # -60 dBFS. A click is shorter.
 _CLIPPED_LEVEL, _MAX_CLIPPED_SHARE = 1.2, 0.01  # Lossy codecs overshoot a little.
 # Spaced microphones cancel single vowels, so cancellation is measured over half a second.
 _CANCELLATION_WINDOW_COUNT, _MIN_KEPT_POWER, _MAX_CANCELLED_SHARE = 25, 0.25, 0.1
-_MIN_ZERO_FILL_LENGTH, _MAX_FINAL_POWER = 4000, 0.01
+# Synthesizers and noise gates end abruptly too, but at a lower level or before a short silence.
+_MIN_ZERO_FILL_LENGTH, _FINAL_LENGTH, _MAX_FINAL_POWER = 12_000, 48, 0.005
+# A steady sound below -40 dBFS is the noise floor, and one below about 130 Hz is mains hum.
+_MAX_STEADY_RATIO, _MAX_NOISE_LEVEL, _MAX_HUM_SLOPE = 2, 0.01, 0.05
 
 
 def measure_channel_power(channels: NDArray[np.float32]) -> NDArray[np.float32]:
@@ -34,6 +37,11 @@ def require_audible_samples(samples: NDArray[np.float32], powers: NDArray[np.flo
         raise UnusableError("its channels cancel each other; save one of them as mono")
     if np.count_nonzero(actual > _MIN_LEVEL**2) < _MIN_AUDIBLE_COUNT:
         raise UnusableError("has no audio, or is almost silent")
+    if actual.max() < _MAX_STEADY_RATIO * np.median(actual) and (
+        actual.max() < _MAX_NOISE_LEVEL**2
+        or np.diff(samples).std() < _MAX_HUM_SLOPE * samples.std()
+    ):
+        raise UnusableError("has only steady noise or hum")
 
 
 def has_zero_filled_end(samples: NDArray[np.float32]) -> bool:
@@ -41,7 +49,7 @@ def has_zero_filled_end(samples: NDArray[np.float32]) -> bool:
     if not 0 < len(sound := np.trim_zeros(samples, "b")) <= len(samples) - _MIN_ZERO_FILL_LENGTH:
         return False
     return bool(
-        sound[-_WINDOW_LENGTH:].var() > _MAX_FINAL_POWER * _split_windows(sound).var(1).max()
+        sound[-_FINAL_LENGTH:].var() > _MAX_FINAL_POWER * _split_windows(sound).var(1).max()
     )
 
 

@@ -87,6 +87,8 @@ class SpeechReader(ExampleReader):
     def _read_transcripts(self, path: Path) -> None:
         if path.name.lower() == "invalidated.tsv":
             raise UnusableError("lists the recordings that Common Voice has rejected")
+        if self._is_strict() and path.stem.lower() in ("rejected", "invalid", "invalidated"):
+            raise UnusableError("is named like a list of rejected recordings")
         recordings = self._recordings_by_key.get(_normalize_path(path.with_suffix("")))
         if recordings and path.suffix.lower() == ".txt":
             for recording in recordings:
@@ -134,7 +136,7 @@ class SpeechReader(ExampleReader):
         if self._is_strict():
             require_spoken_words(self._original_texts[path], path, duration_s)
             for row in self._rows[path]:
-                require_whole_recording(row, duration_s)
+                require_whole_recording(row, duration_s, options.language)
         if is_format_at_least(TextFormat.PROSE):
             if name in self._added_names:
                 get_format_scope().has_skipped_text = True  # It may be the one that was used.

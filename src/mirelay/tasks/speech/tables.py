@@ -27,11 +27,20 @@ _START_KEYS = ("offset", "start", "start_time", "begin", "begin_time")
 _END_KEYS = ("end", "end_time", "stop")
 _DURATION_KEY = re.compile(r"(?:audio_)?duration(?:_(?:ms|s|secs?|seconds))?")
 _VOTE_KEYS = ("up_votes", "down_votes")
-_SPELLING_KEYS = ("normalized_text", "text_normalized", "raw_text", "raw_transcription")
+_SPELLING_KEYS = (
+    "normalized_text",
+    "text_normalized",
+    "text_original",
+    "raw_text",
+    "raw_transcription",
+)
+_LENGTH_KEYS = ("length", "audio_length", "num_samples", "n_samples", "num_frames", "n_frames")
+_UNITS_PER_S = (1, 100, 1000, 8000, 16_000, 22_050, 24_000, 32_000, 44_100, 48_000)
+_LANGUAGE_CODE = re.compile(r"([a-z]{2})(?:[_-]\w+)?")
 _METADATA_WORDS = (
     *("audio", "speaker", "name", "gender", "sex", "age", "accent", "accents", "dialect"),
     *("segment", "emotion", "device", "rate", "samplerate", "sr", "samples", "frames", "channels"),
-    *("variant", "filesize", "format", "bytes"),
+    *("variant", "filesize", "format", "bytes", "environment", "snr", "class"),
 )
 _TIME = re.compile(r"(?:\d+:){0,2}\d*\.?\d+")
 _MAX_PREAMBLE_LINE_COUNT = 16  # Spreadsheets put titles or `sep=;` above the header.
@@ -93,7 +102,7 @@ def parse_row(row: Any) -> tuple[str, str, Segment]:
     return name.strip(), text, Segment(start_s, duration_s)
 
 
-def require_whole_recording(row: Any, recording_s: float) -> None:
+def require_whole_recording(row: Any, recording_s: float, language: str | None) -> None:
     """Refuse a row of `parse_row` unless it is certain to transcribe exactly `recording_s`."""
     fields = {key: value for key, value in normalize_record(row).items() if not is_empty(value)}
     duration_keys = list(filter(_DURATION_KEY.fullmatch, fields))
@@ -103,6 +112,14 @@ def require_whole_recording(row: Any, recording_s: float) -> None:
         require_known_fields(audio, ("path", "bytes", "array"), _METADATA_WORDS)
     if name := find_mask(fields):
         raise UnusableError(f"its field {name!r} exempts it from training")
+    texts = [re.sub(r"\W", "", str(fields[key]).lower()) for key in _TEXT_KEYS if key in fields]
+    if len(set(texts)) > 1 or str(fields.get("task")).lower().startswith(
+        ("translat", "st", "ast", "s2t")
+    ):
+        raise UnusableError("its row has a translation, or several different transcripts")
+    names = (language, get_first_value(fields, "language", "lang", "locale", "text_lang"))
+    if len({match[1] for x in names if (match := _LANGUAGE_CODE.fullmatch(str(x).lower()))}) > 1:
+        raise UnusableError(f"its row's language is not the network's, which is {language!r}")
     up_votes, down_votes = (_parse_time(fields.get(key)) for key in _VOTE_KEYS)
     if down_votes >= max(up_votes, 1):
         raise UnusableError("its transcript has at least as many down_votes as up_votes")
@@ -126,7 +143,11 @@ def require_whole_recording(row: Any, recording_s: float) -> None:
         is_whole(item, 1.0 if item.is_integer() and not start_s else _MAX_UNLISTED_S)
         for item in filter(None, durations)
     ]
-    if not all(checks or [start_s <= _MAX_UNLISTED_S]):
+    has_other_length = any(
+        all(abs(recording_s - length / rate) > _MAX_UNLISTED_S for rate in _UNITS_PER_S)
+        for length in filter(None, (_parse_time(fields.get(key)) for key in _LENGTH_KEYS))
+    )
+    if has_other_length or not all(checks or [start_s <= _MAX_UNLISTED_S]):
         raise UnusableError(
             "its row's times cover only a part of it, or more; save each segment as a file"
         )

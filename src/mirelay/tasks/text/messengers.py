@@ -15,18 +15,19 @@ _MONTH = r"(?:de )?[^\W\d]{3,10}\.?(?: de)?"
 _DATE = (
     rf"(?:[^\W\d]{{2,10}}[.,]* )?(?:\d{{1,4}}[./年년-] ?(?:\d{{1,2}}|{_MONTH})"
     r"(?:[./月월-] ?\d{1,4})?[.日일]?"
-    rf"|{_MONTH} \d{{1,2}},? \d{{4}}|\d{{1,2}}\.? {_MONTH} \d{{4}}|Today|Yesterday)"
+    rf"|{_MONTH} \d{{1,2}}(?:,? \d{{4}}|(?=,))|\d{{1,2}}\.? {_MONTH} \d{{4}}|Today|Yesterday)"
 )
 _PERIOD = r"(?:[ap]\.? ?m\.?|Uhr|[上下中]午|[凌早晚傍][晨上晚]|午[前後]|오[전후]|[صم])"
 _TIME = (
-    rf"(?:{_PERIOD} ?)?\d{{1,2}}[:.h]\d\d(?:[:.]\d+){{0,2}}(?: ?{_PERIOD})?"
+    rf"(?:{_PERIOD} ?)?\d{{1,2}}(?:[:.]| ?h ?)\d\d(?:[:.]\d+){{0,2}}(?: ?{_PERIOD})?"
     r"(?:Z| ?[+-]\d\d:?\d\d| UTC)?"
 )
-_DATED = rf"(?:{_DATE}[,،T ]{{1,3}}(?:[^\W\d]{{1,3}} )?{_TIME}|{_TIME}, {_DATE})"
+_WORDS = r"(?:[,، ]{0,2}[^\W\d]{1,8}\.?){0,2}"  # As in `12.03.24, 9:10 nachm. - `.
+_DATED = rf"(?:{_DATE}{_WORDS}[,،T ]{{0,3}}(?<!\d){_TIME}(?:{_WORDS}(?= - |\]))?|{_TIME},? {_DATE})"
 _SENDER = r"(?P<sender>[^\s:<>\[\]|,][^:<>\[\]|\n]{0,47}?)"
 _LAYOUTS = (
     # WhatsApp, Signal, KakaoTalk, LINE and IRC: the message follows on the same line.
-    rf"[\[(]?(?P<stamp>{{}})[\])]?[ ,|\u2013\u2014-]+<?{_SENDER}"
+    rf"[\[(]?(?P<stamp>{{}})[\])]?:?[ ,|\u2013\u2014-]+<?{_SENDER}"
     r"(?:>|[:\uff1a](?!\d)|\||(?<!\d),(?! ))",
     # Discord, iMessage, QQ and WeChat: the sender ends the line, or has the next one.
     rf"[\[(]?(?P<stamp>{{}})[\])]?(?: \(Read .*)?[ \n]{_SENDER}\n",
@@ -36,18 +37,35 @@ _LAYOUTS = (
 _HEADERS = [
     re.compile(item.replace("{}", f"(?P<dated>{_DATED})|{_TIME}"), re.I) for item in _LAYOUTS
 ]
-_CLOCK = re.compile(r"\d[:.h]\d\d")
+_CLOCK = re.compile(r"\d(?:[:.]| ?h ?)\d\d")
+# LINE's and Telegram's desktop programs, sigtop and Threema. Two senders have most such lines.
+_BARE_HEADER = re.compile(
+    r"^(?:\d\d:\d\d ([^\W\d]+) |> ([^:\n]{1,40}):\r?$|Type: (incoming|outgoing)\r?$"
+    r"|\[[^\]\n]{8,24}\] (<<<|>>>) )",
+    re.MULTILINE,
+)
 _IGNORED = re.compile("[*\r\u200e\u200f\u202a-\u202e\ufeff]|^[> ]+", re.MULTILINE)
-_LOG_OR_PROSE = re.compile(r"\b(?:TRACE|DEBUG|INFO|WARN|WARNING|ERROR|FATAL)\b|\b[a-z]{3,}\. ")
+_LOG_LEVEL = re.compile(r"\b(?:TRACE|DEBUG|INFO|WARN|WARNING|ERROR|FATAL)\b")
+_LOG_OR_PROSE = re.compile(
+    rf"{_LOG_LEVEL.pattern}|\b[a-z]{{3,}}\. |\bsaid\b|(?:\S+ ){{5}}|^[\d./-]+$"
+)
 _MAX_HEADER_LENGTH = 160
 
 
 def is_messenger_export(text: str, path: bytes) -> bool:
     """A file whose `path` in DATA the user has included by name counts as none."""
-    if not _CLOCK.search(text) or is_named(
-        path, active_selection.get(DataSelection()).include_patterns
-    ):
+    if is_named(path, active_selection.get(DataSelection()).include_patterns):
         return False
+    bare_senders = Counter(_BARE_HEADER.findall(text))
+    bare_count = sum(count for _, count in bare_senders.most_common(2))
+    is_timetable = len(bare_senders) == 1 and bool(next(iter(bare_senders))[0])
+    is_bare = not is_timetable and bare_count >= max(4, bare_senders.total() * 0.6)
+    is_found = is_bare or _has_timed_headers(text)
+    get_format_scope().has_skipped_text |= is_found
+    return is_found
+
+
+def _has_timed_headers(text: str) -> bool:
     lines = ["", *text.strip().split("\n")]
     counts, dated_count = [Counter[str]() for _ in _HEADERS], 0
     clock_indices = [
@@ -60,15 +78,18 @@ def is_messenger_export(text: str, path: bytes) -> bool:
                 f"{previous}\n{current}\n" if header is _HEADERS[-1] else ""
             )
             if match and (match["dated"] or ":" in match["stamp"]):
-                is_message = not _LOG_OR_PROSE.search(match[0]) and len(match["sender"].split()) < 6
+                is_whatsapp = match["dated"] and match.string.startswith(
+                    ("] ", " - "), match.end("stamp")
+                )
+                is_message = not (_LOG_LEVEL if is_whatsapp else _LOG_OR_PROSE).search(
+                    match["sender"]
+                )
                 senders[match["sender"]] += is_message
                 dated_count += is_message and bool(match["dated"]) and header is _HEADERS[0]
     # A schedule or a changelog has similar lines, but its labels do not recur.
-    is_found = dated_count >= (1 if len(lines) <= 2 else 2) or any(
+    return dated_count >= (1 if len(lines) <= 2 else 2) or any(
         sum(count for count in senders.values() if count > 1) >= 3 for senders in counts
     )
-    get_format_scope().has_skipped_text |= is_found
-    return is_found
 
 
 def _normalize_line(line: str) -> str:
