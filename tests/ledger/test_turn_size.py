@@ -19,7 +19,7 @@ def run_turn(driver, size_percent):
 
 @pytest.mark.parametrize(
     ("recent_size", "size", "expected_reward"),
-    [(100, 71, 20), (100, 9, 3), (400, 50, 4), (35, 25, 20), (35, 800, 20), (2, 2, 4), (0, 0, 0)],
+    [(100, 71, 20), (100, 9, 3), (400, 50, 4), (35, 25, 20), (35, 800, 20), (2, 2, 3), (0, 0, 0)],
 )
 def test_reward_follows_the_size_relative_to_recent_turns(recent_size, size, expected_reward):
     driver = LedgerDriver.create_funded()

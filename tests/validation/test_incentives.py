@@ -188,14 +188,7 @@ def test_copy_or_poison_forfeits_its_deposit(name):
     assert GrowingChain(12).run_cheater_turn(name).outcome == "forfeited"
 
 
-REUSE_MARK = pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="F70: it earns 0 or 1, by the processor's rounding"
-)
-
-
-@pytest.mark.parametrize(
-    "name", ["history-mixture", pytest.param("obfuscated-reused-data", marks=REUSE_MARK)]
-)
+@pytest.mark.parametrize("name", ["history-mixture", "obfuscated-reused-data"])
 def test_delta_without_new_examples_earns_nothing(name):
     assert max(result.credits for result in run_alternating_turns(name)[1:]) <= 0
 

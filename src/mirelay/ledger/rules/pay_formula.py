@@ -62,9 +62,8 @@ class PayScale(NamedTuple):
             return 0
         excess = (grade.level - self.baseline) / (self.usual_level - self.baseline)
         share = min(max(_USUAL_SHARE * excess**2, _MIN_SHARE), Fraction(1))
-        return math.ceil(
-            max_reward * share * self.standard.compute_weight(grade) * self.cohort_factor
-        )
+        full_reward = math.ceil(max_reward * share * self.cohort_factor)
+        return round(full_reward * self.standard.compute_weight(grade))
 
     def update_cohort(self, cohort: Cohort, grade: Grade) -> Cohort:
         """The mean has the weights of the export's running average."""
