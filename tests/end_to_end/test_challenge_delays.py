@@ -67,7 +67,7 @@ async def test_later_audits_do_not_precede_a_challenge(start_network):
 
     challenged_id = await accept_turn()
     earlier_ids = [challenged_id, await accept_turn(), await accept_turn()]
-    await challenger.send_request(commands.OpenChallenge(challenged_id, BOND, "evidence"))
+    await challenger.send_request(commands.OpenChallenge(challenged_id, BOND))
     await accept_turn()
 
     audited_ids = []
