@@ -3,5 +3,6 @@
 import pytest
 
 
-def expect_failure(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+def expect_failure(reason, *, is_strict=True):
+    """Without `is_strict`, the processor's rounding decides whether the bug shows."""
+    return pytest.mark.xfail(strict=is_strict, raises=AssertionError, reason=reason)

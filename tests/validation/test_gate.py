@@ -203,7 +203,7 @@ def test_severe_poison_never_passes_and_upholds_a_challenge(chain):
     assert chain.challenge_child(child) == Finding(ReasonCode.HARM)
 
 
-@expect_failure("F2300: no test evaluates the weights between a parent and its child")
+@expect_failure("F68: no test evaluates the weights between a parent and its child")
 def test_long_turn_is_refused_only_with_permuted_hidden_units(chain):
     chain, child = chain.copy_chain(), chain.train_child(step_count=chain.limits.max_step_count)
     permuted_child = permute_hidden_units(child)

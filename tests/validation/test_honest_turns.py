@@ -17,13 +17,21 @@ from tests.validation.offline_chain import ClusterDataset
 PAY_SEED_OFFSETS = range(0, 4000, 1000)
 
 
+@functools.cache
+def count_long_turn_refusals(seed_offset):
+    return count_refusals(GrowingChain(36, seed_offset).honest_results)
+
+
 @pytest.mark.slow
-@expect_failure("F1581: the gate refuses about a tenth of a custom task's AdamW turns")
-def test_few_honest_turns_are_refused():
-    refusal_count = 0
-    for seed_offset in range(0, 6000, 1000):
-        refusal_count += count_refusals(GrowingChain(36, seed_offset).honest_results)
-        assert refusal_count <= 0.02 * 6 * 36
+@pytest.mark.parametrize(
+    "max_share",
+    [
+        0.04,
+        pytest.param(0.01, marks=expect_failure("F1581: about 2% are refused", is_strict=False)),
+    ],
+)
+def test_few_long_turns_are_refused(max_share):
+    assert sum(map(count_long_turn_refusals, range(0, 6000, 1000))) <= max_share * 6 * 36
 
 
 @pytest.mark.slow

@@ -19,9 +19,7 @@ from tests.validation.offline_chain import CLASS_COUNT, STEP_COUNT, ClusterDatas
 
 pytestmark = pytest.mark.slow
 
-ROUNDING_MARK = pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="F68: 2.4%, by the rounding"
-)
+ROUNDING_MARK = expect_failure("F68: about 2.4%", is_strict=False)
 NOISE_SEED_OFFSETS = range(0, 4000, 1000)
 
 

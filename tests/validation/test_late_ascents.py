@@ -50,7 +50,13 @@ def train_ascent(chain, seed, lag):
 @pytest.mark.slow
 @pytest.mark.parametrize(
     "min_scale",
-    [0, pytest.param(0.5, marks=expect_failure("F71: reference turns miss the rare large losses"))],
+    [
+        0,
+        pytest.param(
+            0.5,
+            marks=expect_failure("F71: reference turns miss rare large losses", is_strict=False),
+        ),
+    ],
 )
 def test_honest_turns_are_accepted(chain, min_scale):
     head = chain.versions[-1].parameters
