@@ -1,6 +1,7 @@
 """The report of a run whose every time is known."""
 
 import pytest
+from msgspec.structs import replace
 
 from mirelay.protocol import events
 from mirelay.protocol.api import Books
@@ -155,6 +156,16 @@ def test_turns_that_end_out_of_order_are_measured_in_the_order_of_their_versions
     description = RunDescription(Scenario(), 1, 10, 1.0)
     report = create_report(description, progress, history, Books(0, 0, 0, 0, 0, 0, 0))
     assert (report.handoff_gap_max_s, report.version_gap_max_intervals) == (2, 5)
+
+
+def test_turn_that_the_gate_scaled_is_counted():
+    progress = RunProgress({"honest": "honest"})
+    records = [run_turn(progress, "honest", start_s, Outcome.PAID) for start_s in (100, 120)]
+    progress.turns[2].acceptance = replace(progress.turns[2].acceptance, scale_percent=50)
+    history = create_history([*records, *(VersionScored(index, 1.0) for index in range(3))])
+    description = RunDescription(Scenario(), 1, 10, 1.0)
+    report = create_report(description, progress, history, Books(0, 0, 0, 0, 0, 0, 0))
+    assert report.honest_scaled_turn_count == report.behaviors["honest"].scaled_count == 1
 
 
 def test_honest_pace_omits_the_ends_of_a_run_and_the_versions_of_cheaters():

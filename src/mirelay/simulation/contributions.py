@@ -98,8 +98,13 @@ def compute_quality_gap(pooled: BaselineSummary, final: VersionScored) -> Qualit
 
 
 def list_penalized_turns(progress: RunProgress, history: History) -> list[PenalizedTurn]:
-    """List the honest turns that lost credits, were refused, or were scaled down."""
+    """List the honest turns that lost credits, were refused, or were scaled by client or gate."""
     scaled_ids = {record.turn_id for record in history.select_records(DeltaScaled)}
+    scaled_ids.update(
+        turn_id
+        for turn_id, turn in progress.turns.items()
+        if turn.acceptance and turn.acceptance.scale_percent
+    )
     return [
         PenalizedTurn(
             turn_id=turn_id,
