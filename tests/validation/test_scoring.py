@@ -141,3 +141,12 @@ def test_slope_of_a_single_example_is_one_standard_error():
         scorer = TurnScorer(runner, dataset, gradient, metric, 0.01, generator)
         measurement = scorer.measure_turn(history, 0, delta, 0.01)
         assert measurement.slope == pytest.approx(measurement.standard_error, rel=0.1)
+
+
+@pytest.mark.slow
+def test_solved_task_stops_assignment():
+    chain = GrowingChain(0)
+    initial_loss = chain.compute_export_loss()
+    while not chain.run_honest_turn().is_suspended:
+        assert chain.head_version < 1500
+    assert chain.compute_export_loss() < initial_loss / 20
