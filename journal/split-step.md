@@ -25,7 +25,7 @@ selection and the check of its precision computed 32 photos in float32. They now
 | No optional step for the next member | Not done. Most collections have fewer steps than a turn, so no step is in flight. |
 | Open the upload's connection during the last step | Not done. It saves 0.08 to 0.16 s by arithmetic, which is 2% of the measured 8.7 s. |
 
-It applies to a preconditioned optimizer without `epsilon`, and to steps of 200 ms or more.
+It applies to a preconditioned optimizer without `epsilon`, and to steps of 200 ms or more. [The part in the slot is now sized by time](member-slot.md).
 
 ## What it gains
 

@@ -15,3 +15,5 @@ Omitting hidden directories from the check would be faster, but would miss a tex
 Comparing only the directories' stamps, as for photos, would miss text that is appended to an excluded file.
 
 **Test.** `test_check_does_not_match_each_excluded_file` in `tests/contributor/test_exclusion_contents.py`. Its case `Build` is expected to fail.
+
+**Later.** The scan now [precedes the slot](../member-slot.md#the-checks-that-moved), where only stamps are compared, unless DATA has changed. `tests/contributor/test_check_in_slot.py` covers that.

@@ -29,9 +29,9 @@ class OrderlyContributor(ScriptedContributor):
     async def run(self, *arguments):
         await run_with_orderly_stop(super().run(*arguments), self.prepare_stop)
 
-    async def check_result(self, turn, result):
+    async def _save_result(self, turn, result):
         await self.can_submit.wait()
-        return await super().check_result(turn, result)
+        await super()._save_result(turn, result)
 
     async def begin_stop(self):
         self.task.cancel()
@@ -62,7 +62,7 @@ async def test_immediate_stop_submits_a_checked_and_uploaded_result(network):
 
 
 @pytest.mark.slow
-async def test_member_stops_after_the_self_check_and_the_submission(network):
+async def test_member_stops_after_saving_its_result_and_the_submission(network):
     async with run_contributor(network, 0, OrderlyContributor) as member:
         await member.is_uploaded.wait()
         await member.begin_stop()

@@ -69,7 +69,7 @@ class Pacer:
 
     @property
     def should_split_step(self) -> bool:
-        """Most of the last batch can run before the slot (journal/split-step.md)."""
+        """Most of the last batch can run before the slot (journal/member-slot.md)."""
         is_possible = self.budget.can_split_step and self._partial_step_ms is None
         return is_possible and self.step_count > 0 and self.step_ms >= _MIN_SPLIT_STEP_MS
 
