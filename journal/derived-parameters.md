@@ -18,6 +18,22 @@ needs about 3.2 s by arithmetic. And a device was admitted before it had compute
 
 This gives 0.96 bits and 4 s at 25M, and 0.6 bits and 11 s at 200M, where the handoff of 14.9 s allows 240 versions an hour.
 
+## After the faster transport
+
+The floor of 4 s and the depth of 5 capped every default network at 900 versions an hour. Now [the protocol](handoff-transport.md) counts 0.35 s instead of 0.8, and only the part of
+a step that remains in the slot. The interval is at least 1 s, the depth at most 10, and a default T still at least 20 s. That gives depth 10 and 2 s at 25M, and depth 5 and 9.4 s at 200M.
+The slot keeps room for a whole step, for slow devices.
+
+| Offline chains, seed 1, no gate: accuracy | Depth 4 | Depth 16 |
+|---|---|---|
+| Tiny ImageNet, 697 turns | 62.1 | 62.3 |
+| The same, after 50 turns | 42.8 | 42.2 |
+| CIFAR-10, 150 turns | 79.9 | 79.5 |
+| Chat, 300 turns | 49.9 | 49.0 |
+
+The first choice was a cap of 16. Photo turns have only 4 to 5 batches, so they are hardly stale, but chat turns have 13, and lost a point. Depth 10 itself was not measured.
+Slots and admission still follow these estimates, and not the handoffs that a leader observes.
+
 ## Scheduling at that rate
 
 Of the changes from here on, the product has only the admission of prepared devices. [F1541](bugs/F1541-missed-slots.md) shows the need for the threshold.

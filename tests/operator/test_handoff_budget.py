@@ -21,16 +21,16 @@ def create_inputs(million_count, **settings):
 
 
 @pytest.mark.parametrize(
-    ("million_count", "step_ms", "centibits", "interval_ms", "min_hourly_count"),
-    [(1, 50, 225, 4000, 900), (25, 1000, 96, 4000, 900), (200, 3700, 60, 11_000, 235)],
+    ("million_count", "step_ms", "centibits", "depth", "interval_ms", "min_hourly_count"),
+    [(1, 50, 225, 10, 2000, 1800), (25, 1000, 96, 10, 2000, 1450), (200, 3700, 60, 5, 9400, 300)],
 )
 def test_pace_follows_the_handoff_cost(
-    million_count, step_ms, centibits, interval_ms, min_hourly_count
+    million_count, step_ms, centibits, depth, interval_ms, min_hourly_count
 ):
     inputs = create_inputs(million_count)
     parameters = derive_handoff_budget(*inputs, step_ms).parameters
     assert (parameters.centibits_per_parameter, parameters.interval_ms) == (centibits, interval_ms)
-    assert parameters.pipeline_depth == 5
+    assert parameters.pipeline_depth == depth
     hourly_count = estimate_network(*inputs, step_ms).turn_count / 24
     assert min_hourly_count <= hourly_count <= 1.05 * min_hourly_count
 

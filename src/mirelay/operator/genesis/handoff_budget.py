@@ -12,8 +12,11 @@ from mirelay.weights.segment import get_turn_byte_budget
 
 _TARGET_UPLOAD_S = 1.2
 _MIN_CENTIBITS, _MAX_CENTIBITS = 60, 225  # Fewer lose accuracy, and more gain none.
-_MIN_INTERVAL_S = 4
-_MAX_DERIVED_DEPTH = 5  # A deeper pipeline loses accuracy.
+_MIN_INTERVAL_S = 1
+_MAX_DERIVED_DEPTH = 10  # At 16, a chat model lost a point (journal/derived-parameters.md).
+_MIN_DEFAULT_TURN_S, _MIN_DEFAULT_DEPTH = 20, 5
+# A member computes most of a longer step before its slot.
+_MAX_UNSPLIT_STEP_S, _SPLIT_STEP_SHARE = 0.2, 1 / 4
 # Admission is faster than the handoff, so that a member is ready for each slot.
 _INTERVAL_HANDOFF_SHARE = 0.8
 _SLOT_MARGIN_FACTOR = 1.25
@@ -21,7 +24,7 @@ _SLOT_MARGIN_FACTOR = 1.25
 _UPLOAD_HEADROOM_FACTOR = 2
 _DOWNLINK_UPLINK_RATIO = 5
 # Measured across three sites, and on 4 cores.
-_PROTOCOL_S, _CODEC_S_PER_PARAMETER, _GATE_S_PER_PARAMETER = 0.8, 6e-9, 10e-9
+_PROTOCOL_S, _CODEC_S_PER_PARAMETER, _GATE_S_PER_PARAMETER = 0.35, 6e-9, 10e-9
 
 
 class HandoffBudget(NamedTuple):
@@ -42,19 +45,23 @@ def derive_handoff_budget(
     bits_per_parameter = specification.create_uncalibrated_parameters().bits_per_parameter
     turn_bytes = get_turn_byte_budget(manifest, bits_per_parameter)
     transfer_s = 8 * turn_bytes / uplink_bits_per_s * (1 + 1 / _DOWNLINK_UPLINK_RATIO)
-    member_s = transfer_s + _CODEC_S_PER_PARAMETER * count + step_ms / 1000
-    handoff_s = member_s + _PROTOCOL_S + _GATE_S_PER_PARAMETER * count
-    interval_s = max(math.floor(_INTERVAL_HANDOFF_SHARE * handoff_s), _MIN_INTERVAL_S)
+    delivery_s, step_s = transfer_s + _CODEC_S_PER_PARAMETER * count, step_ms / 1000
+    last_step_s = max(min(step_s, _MAX_UNSPLIT_STEP_S), _SPLIT_STEP_SHARE * step_s)
+    handoff_s = delivery_s + last_step_s + _PROTOCOL_S + _GATE_S_PER_PARAMETER * count
+    interval_ms = round(1000 * max(_INTERVAL_HANDOFF_SHARE * handoff_s, _MIN_INTERVAL_S))
     if specification.turn_seconds is None:
-        specification = replace(specification, turn_seconds=_MAX_DERIVED_DEPTH * interval_s)
-    depth = specification.create_uncalibrated_parameters().turn_duration_ms // (1000 * interval_s)
+        turn_s = max(math.ceil(_MIN_DEFAULT_DEPTH * interval_ms / 1000), _MIN_DEFAULT_TURN_S)
+        specification = replace(specification, turn_seconds=turn_s)
+    depth = specification.create_uncalibrated_parameters().turn_duration_ms // interval_ms
     specification = _add_defaults(
         specification, pipeline_depth=min(max(depth, DEFAULT_PIPELINE_DEPTH), _MAX_DERIVED_DEPTH)
     )
     max_upload_bytes = _UPLOAD_HEADROOM_FACTOR * turn_bytes
     parameters = specification.create_parameters(max_upload_bytes=max_upload_bytes)
     if "slot_ms" not in specification.parameters:
-        slot_ms = min(1000 * math.floor(_SLOT_MARGIN_FACTOR * member_s), parameters.turn_timeout_ms)
+        # It has room for a whole step, because a slow device needs that long for the rest of one.
+        slot_ms = round(1000 * _SLOT_MARGIN_FACTOR * (delivery_s + step_s))
+        slot_ms = min(slot_ms, parameters.turn_timeout_ms)
         parameters = replace(parameters, slot_ms=max(parameters.slot_ms, slot_ms))
     return HandoffBudget(parameters, turn_bytes, round(1000 * handoff_s))
 
