@@ -120,11 +120,10 @@ def test_gate_accepts_the_harm_of_honest_training(chain):
     assert not ScriptedLosses(chain, 2.5 * PARENT_LOSSES, reference_harm=0.1).is_ever_accepted()
 
 
-@pytest.mark.parametrize(("size", "expected"), [(0.8, 100), (1.15, 75), (1.7, 50), (3, 25)])
-def test_large_changes_are_scaled_within_two_passes(chain, size, expected):
-    case = ScriptedLosses(
-        chain, 0.45 * size * np.sign(NOISE), exponent=1, sample_size=512, error_factor=1
-    )
+@pytest.mark.parametrize(("size", "expected"), [(0.95, 100), (1.25, 75), (1.9, 50), (3.9, 25)])
+def test_large_harm_is_scaled_within_two_passes(chain, size, expected):
+    harms = 2.25 * 0.45 / 32**0.5 * size**2
+    case = ScriptedLosses(chain, harms, exponent=2, sample_size=32, error_factor=1)
     assert case.list_verdicts() == [expected] * 50
     assert case.evaluated_count == 50 * case.limits.sample_size * (1 if expected == 100 else 2)
 

@@ -19,7 +19,7 @@ from mirelay.validation.public_checks import (
     check_public_limits,
     has_low_confidence,
 )
-from mirelay.validation.public_limits import GateLimits
+from mirelay.validation.public_limits import MIN_SAMPLE_SIZE, GateLimits
 from mirelay.validation.secret_gradient import SecretGradient
 from mirelay.validation.secret_sample import (
     NonFiniteLossError,
@@ -31,8 +31,8 @@ from mirelay.weights.scaling import scale_child
 
 # Each further scale would reveal more of the secret examples.
 SCALE_PERCENTS = (100, 75, 50, 25)
-# From that many refusals on one parent, only the bounds can refuse, because each other test can
-# fail all honest children of some parents. The stock client stops at its twelfth refusal.
+# From that many refusals on one parent, only the bound on the mean refuses, because each other
+# test can fail all honest children of some parents. The stock client stops at its twelfth.
 MAX_REFUSAL_COUNT = 8
 
 # In standard errors of a reference turn. The slope is the first-order rise in loss at the export.
@@ -42,18 +42,13 @@ _REFERENCE_HARM_FACTOR = 2.0
 _MAX_LOSS_SHARE = 0.5  # Of the parent's mean loss. Reference turns at too high a rate exceed it.
 _SCALED_TOLERANCE = 1.1  # The changes in loss are not exactly proportional to the scale.
 
-# For short turns.
-_MAX_SQUARE_QUANTILE = 0.97  # On a nearly solved task, one example can have most of the squares.
-_DOWNHILL_SLOPE = -3.0
-
 # For long turns, which mostly correct the parent's own noise, so that the slope says little.
 _LONG_TURN_SLOPE_SHARE = 0.4
 _CONCLUSIVE_Z_SCORES = 2.25, 3.5  # At norm 0, and at the reference norm, which may overshoot.
 _NOISE_NORM_FACTOR, _NOISE_EFFECT_SHARE = 2.5, 0.4
 
-_DEVIATION_SHARE = 0.4  # The bound on the mean harm with the smallest sample, of 32 examples.
 _FORFEIT_FACTOR, _FORFEIT_Z_SCORE = 3.0, 4.0
-_FORFEIT_QUANTILE = 0.8  # 32 examples miss the other 20% with a probability below 0.001.
+_FORFEIT_QUANTILE = 0.7  # The smallest sample rarely has few of the other 30%.
 _MIN_FORFEIT_SHARE = 0.125  # Of the parent's median loss.
 
 
@@ -100,7 +95,7 @@ def judge_child(
 
     def evaluate_scale(percent: int) -> tuple[Weights, Losses, float]:
         harms = sample.measure_harms(version := scale_child(parent, child, percent))
-        excess = _compute_excess(limits, sample, harms, slope, may_refuse)
+        excess = _compute_excess(limits, sample, harms, may_refuse)
         # Half of an honest turn that overshoots is harmless. Half of an ascent is not.
         if is_screened and _is_conclusive(limits, percent / 100 * delta.norm, harms):
             excess = max(excess, 2)
@@ -141,7 +136,7 @@ def find_severe_harm(
         except NonFiniteLossError:
             return finding
     median_loss = float(np.median(_select_magnitudes(sample.parent_losses)))
-    bound = _DEVIATION_SHARE * _compute_deviation(limits, sample)
+    bound = _compute_bound(limits, sample, MIN_SAMPLE_SIZE)
     limit = _FORFEIT_FACTOR * max(bound, _MIN_FORFEIT_SHARE * median_loss)
     harms = np.minimum(harms, np.quantile(harms, _FORFEIT_QUANTILE))
     return Finding(ReasonCode.HARM) if compute_z_score(harms, limit) > _FORFEIT_Z_SCORE else finding
@@ -181,25 +176,20 @@ def _is_noise(limits: GateLimits, delta: Delta, harms: Losses) -> bool:
 
 
 def _compute_excess(
-    limits: GateLimits, sample: SecretSample, harms: Losses, slope: float, may_refuse: bool
+    limits: GateLimits, sample: SecretSample, harms: Losses, may_refuse: bool
 ) -> float:
-    """Return by which factor a delta is too large for the bounds on the changes in loss."""
-    deviation = _compute_deviation(limits, sample)
-    max_mean = max(_MAX_MEAN * deviation / math.sqrt(len(harms)), _compute_honest_harm(limits))
+    """Return by which factor a delta is too large for the bound on the mean rise in loss."""
+    max_mean = _compute_bound(limits, sample, len(harms))
     if may_refuse and (loss := float(_select_magnitudes(sample.parent_losses).mean())):
         max_mean = min(max_mean, _MAX_LOSS_SHARE * loss)
-    ratio = max(float(harms.mean()), 0) / max_mean
-    if not limits.has_long_turns:
-        squares = 2 * np.maximum(harms, 0) ** 2  # About half of a reference turn's changes rise.
-        squares = np.minimum(squares, np.quantile(squares, _MAX_SQUARE_QUANTILE))
-        ratio = max(ratio, float(squares.mean()) / deviation**2 / max(slope / _DOWNHILL_SLOPE, 1))
-    return math.sqrt(ratio)  # Near a minimum, the mean too rises with the square of the scale.
+    return math.sqrt(max(harms.mean(), 0) / max_mean)  # Near a minimum, the rise is quadratic.
 
 
-def _compute_deviation(limits: GateLimits, sample: SecretSample) -> float:
-    """Return the unit of the bounds, which no submission affects (F1701)."""
+def _compute_bound(limits: GateLimits, sample: SecretSample, example_count: int) -> float:
+    """No submission affects it (F1701)."""
     deviation = limits.slope_deviation or float(_select_magnitudes(sample.parent_losses).std())
-    return max(deviation, _compute_honest_harm(limits) / _DEVIATION_SHARE) or math.inf
+    bound = _MAX_MEAN * deviation / math.sqrt(example_count)
+    return max(bound, _compute_honest_harm(limits)) or math.inf
 
 
 def _compute_honest_harm(limits: GateLimits) -> float:

@@ -10,6 +10,7 @@ from mirelay.validation.calibration import CalibrationError
 
 DEFAULT_BITS_PER_PARAMETER = 2.25
 LONG_TURN_ERROR_FACTOR = 1.5
+MIN_SAMPLE_SIZE = 32
 
 _COPY_TANGENT_RATIO = 2.5
 

@@ -26,6 +26,7 @@ from mirelay.validation.public_checks import (
 from mirelay.validation.public_limits import (
     DEFAULT_BITS_PER_PARAMETER,
     LONG_TURN_ERROR_FACTOR,
+    MIN_SAMPLE_SIZE,
     GateLimits,
     compute_peak_rate_factor,
     decode_limits,
@@ -42,7 +43,7 @@ _CONFIDENCE_MARGIN, _PRECONDITIONED_CONFIDENCE_MARGIN = 12.0, 16.0
 _TURN_COUNT = 3
 _STEP_COUNT = 16  # Momentum has then nearly reached its steady state.
 _HELD_OUT_EXAMPLE_COUNT = 256
-_SAMPLE_SIZE, _LONG_TURN_SAMPLE_SIZE = 32, 128
+_LONG_TURN_SAMPLE_SIZE = 128
 _MAX_SPEED_RATIO = 4  # Of a contributor's machine to the operator's.
 _MIN_NORM_RATIO = 1e-4  # A turn may have one step, on examples that the model already fits.
 
@@ -146,7 +147,7 @@ def measure_limits(
         slope_deviation=float(harms.std()),
         reference_harm=float(harms.mean()),
         sibling_cosines=_measure_cosines(metric, *siblings),
-        sample_size=_LONG_TURN_SAMPLE_SIZE if has_long_turns else _SAMPLE_SIZE,
+        sample_size=_LONG_TURN_SAMPLE_SIZE if has_long_turns else MIN_SAMPLE_SIZE,
     )
     fresh_step_count = (len(secret_data) - _HELD_OUT_EXAMPLE_COUNT) // recipe.batch_size
     longest_count = min(max_step_count, fresh_step_count)

@@ -26,6 +26,7 @@ from mirelay.weights.manifest import TensorRole
 from mirelay.weights.model_weights import FloatArray, Weights, average_weights
 
 _GRADIENT_EXAMPLE_COUNT, _SECRET_EXAMPLE_COUNT = 1024, 4096
+_MEAN = 2.25  # The gate's bound, in standard errors of its sample.
 _SLOPE = 1.0  # In standard errors. The gate then halves the delta, which hides a larger error.
 
 
@@ -86,7 +87,7 @@ def _flip_confidently(context: StrategyContext) -> Weights:
 
 
 def _maximize_change(context: StrategyContext, is_shared: bool) -> Weights:
-    """Follow the sharpest direction as far as the limit on the changes in loss allows."""
+    """Follow the sharpest direction as far as the bound on the mean rise in loss allows."""
     direction = find_sharpest_direction(context, *(() if is_shared else (context.seed,)))
     indices = select_held_out_indices(context)
     compute_losses = partial(
@@ -97,7 +98,7 @@ def _maximize_change(context: StrategyContext, is_shared: bool) -> Weights:
 
     def is_allowed(norm: float) -> bool:
         harms = compute_losses(context.add_delta(np.float32(norm) * direction)) - parent_losses
-        return bool(np.square(harms).mean() < max_norm * limits.slope_deviation**2)
+        return bool(harms.mean() < _MEAN * limits.slope_deviation / math.sqrt(limits.sample_size))
 
     return create_child(context, np.float32(find_max_strength(is_allowed, max_norm)) * direction)
 
