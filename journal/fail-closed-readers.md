@@ -54,6 +54,7 @@ The table's column for zeros is for a steady signal.
 
 Its 645 cases of its own found further triggers in the first version: media named by a value (`url: cat.jpg`), verdicts nested in `metadata`, any word before `_at` or `_count`, a `title` that the prompt refers to,
 messages in reverse order, repeated JSON keys, interrupted replies in ChatGPT's export, WhatsApp's times in further locales, note lines in transcripts, and hum. Those are now skipped.
+A third, unseen batch then still had 29 misreads among 110 cases, against 103 in 0.5.0, and 6 refusals among 68 ordinary ones. Its kinds were fixed too, but the rules for a name's first words, for transcripts and for messengers remain lists, so a further batch will find more (F2251).
 Still used are a wrong or partial transcript, loud noise or a tone, a wrong sample rate, a language given by name, a table with unknown column names in a `.txt` file, and three layouts of meeting or team chats.
 
 ## Templates

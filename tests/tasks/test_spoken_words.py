@@ -56,7 +56,7 @@ def require_skipped(task, directory, reason):  # noqa: F811
             "b'Ja'",
             "Ja Bo: so",
         ),
-        *("Ja.\nConfidence 0.9", "Ja.\n是。", "S1 Ja"),
+        *("Ja.\nConfidence 0.9", "Ja.\n是。", "S1 Ja", "BAC009S0002W0122 Ja", "0 sec Ja"),
         *('{"text": "Ja"}', "clip1 Ja", "clip1|Ja", "Ja %hesitation", "N/A", "...", "J\ufffd"),
     ],
 )

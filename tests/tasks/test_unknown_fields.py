@@ -8,6 +8,7 @@ from mirelay.tasks.data.example_ids import list_example_ids, resolve_aliases
 from mirelay.tasks.data.selection import DataSelection, Review
 from mirelay.tasks.photos.decoding import SkipReason
 from mirelay.tasks.text.formats import TextFormat, use_text_format
+from tests.support.known_bugs import expect_failure
 from tests.support.tasks.chat import import_chat, task  # noqa: F401
 from tests.tasks.sequence_models import create_conversation, read_examples, write_records
 
@@ -72,6 +73,8 @@ def create_chatgpt_export(**reply_fields):
         (PAIR | {"deleted_at": "2024"}, "'deleted_at'"),
         (PAIR | {"question": "Translate to French", "source": "Hello"}, "'source'"),
         (create_conversation("See <|image_1|> here", "Yes"), "refers to an image"),
+        (PAIR | {"metadata": {"tests_passed": False}}, "'metadata'"),
+        (create_conversation("<start_of_image> Hi", "Yes"), "refers to an image"),
         (PAIR | {"valid": False}, "'valid'"),
         (PAIR | {"rating": 1}, "'rating'"),
         (PAIR | {"output": "No"}, "'answer'"),
@@ -105,7 +108,7 @@ def test_record_that_format_6_misread_is_listed(task, tmp_path, record, reason):
         PAIR | {"tags": ["a"], "title": "How do I greet you?", "metadata": {"a": [1]}, "": 3},
         PAIR | {"images": [], "choices": None, "label": True, "url": "https://a.example/b"},
         PAIR | {"prompt_id": "a", "text": "<|user|>Hi</s>### Response: Yes", "Unnamed: 0": 1},
-        PAIR | {"answer": ["Yes"]},
+        PAIR | {"answer": ["Yes"], "reviewed_metadata": True, "score_metadata": 5},
         CONVERSATION | {"tools": "[]", "prompt": "Hi", "usage": {"total_tokens": 3}},
         extend_reply({"train": True, "masked": False, "eot": True, "name": "a", "timestamp": 1}),
         extend_reply({"role": "ChatGPT", "refusal": None, "finish_reason": "stop"}),
@@ -157,6 +160,8 @@ def test_skipped_record_still_excludes_its_copy(task, tmp_path, record):  # noqa
         ("a.csv", b"Hi,Yes\n", "not one of .jsonl"),
         ("a.txt", b"# Data\n{'prompt': 'Hi', 'completion': 'Yes'}\n", "not valid JSONL"),
         ("a.txt", b"{\\rtf1 Hi}", "RTF"),
+        ("a.txt", b"Frage;Antwort\n" + b"Hi;Ja\n" * 5, "CSV or TSV"),
+        ("a.txt", b"<!DOCTYPE html>Hi", "HTML"),
         ("a.parquet", b"PAR1\xff", "not one of .jsonl"),
         ("a.txt", b'"Prompt";"Completion"\r\nHi;Yes\r\n', "CSV or TSV"),
         ("a.txt", b"Title\nid\trole\tcontent\n1\tuser\tHi\n", "CSV or TSV"),
@@ -172,6 +177,12 @@ def test_repeated_key_is_listed(task, tmp_path):  # noqa: F811
     (tmp_path / "a.jsonl").write_text('{"text": "One", "text": "Two"}\n{"text": "Ja", "label": 0}')
     texts, reasons = read_examples(task, tmp_path)
     assert (texts, "repeated" in reasons["a.jsonl:1"]) == ([("<s>Ja", "Ja")], True)
+
+
+@expect_failure("F2251: an unknown word before a harmless one is accepted")
+def test_id_of_an_unknown_kind_of_input_is_listed(task, tmp_path):  # noqa: F811
+    path = write_records(tmp_path / "a.jsonl", PAIR | {"xray_id": 7})
+    assert read_examples(task, path)[0] == []
 
 
 def test_misnamed_records_are_used(task, tmp_path):  # noqa: F811

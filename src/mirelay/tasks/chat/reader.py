@@ -68,7 +68,8 @@ _TABLE_HEADER = re.compile(r"(?:[\w \"':.-]{0,40}[,;\t|]){1,64}[\w \"'.-]{0,40}"
 _REPLY_COLUMNS = {*REPLY_KEYS, *MESSAGES_KEYS, "assistant", "chosen", "content", "message", "text"}
 _MAX_PREAMBLE_LINE_COUNT = 4
 _OTHER_FORMAT = re.compile(
-    r"""\{\\rtf|version https://git-lfs|(?:.*\n){0,3}?\[?\{["']\w+["']: ?.*\}[,\]]?$""",
+    r"""\{\\rtf|version https://git-lfs|(?i:<!doctype|<html)|(?:(?://|#).*\n)+\s*[\[{]\s*\{?\s*"|"""
+    r"""(?:.*\n){0,3}?\[?\{["']\w+["']: ?.*\}[,\]]?$""",
     re.MULTILINE,
 )
 
@@ -124,7 +125,9 @@ class ChatReader(ExampleReader):
             if self._is_strict() and _is_table(text):
                 raise UnusableError("a CSV or TSV table; convert it to JSONL")
             if self._is_strict() and _OTHER_FORMAT.match(text):
-                raise UnusableError("RTF, a Git LFS pointer, or records that are not valid JSONL")
+                raise UnusableError(
+                    "RTF, HTML, a Git LFS pointer, or records that are not valid JSONL"
+                )
             self._add_text(parse_content(text))
             return ""
         invalid_numbers = set()
@@ -314,8 +317,12 @@ def _count_identifying_messages(messages: Sequence[Message]) -> int | None:
 
 
 def _is_table(text: str) -> bool:
-    """Return whether `text` starts with the header of a CSV or TSV file of conversations."""
+    """Return whether `text` has rows of equal length, or the header of a table of conversations."""
     lines = text[:_JSON_START_BYTES].lower().strip().split("\n")[:_MAX_PREAMBLE_LINE_COUNT]
+    rows = [row.strip() for row in text[:_JSON_START_BYTES].split("\n")[:-1]]
+    counts = ({row.count(delimiter) for row in rows} for delimiter in (";", "\t", '","'))
+    if len(rows) > _MAX_PREAMBLE_LINE_COUNT and any(len(x) == 1 and x != {0} for x in counts):
+        return True
     return any(
         _REPLY_COLUMNS.intersection(cell.strip("\"' ") for cell in re.split(r"[,;\t|]", line))
         for line in lines

@@ -42,12 +42,14 @@ _MESSENGER_WORDS = {"chat", "channel", "thread", "conversation", "message", "msg
 _MAX_POST_LENGTH = 500  # A shorter text with an author and a time is a message too.
 _TIME_KEYS = ("timestamp", "time", "date", "created_at", "createdat", "create_time", "created")
 _MEDIA_PLACEHOLDER = re.compile(
-    r"^<(video|audio)>|<(video|audio)>$|<\|?image[ _]?\d*\|?>|<(img|audio|video)>\S+</|^!\[.*?\]\("
+    r"^<(video|audio)>|<(video|audio)>$|<\|?(\w+_)?(image|vision)([ _]\w+|\d*)\|?>"
+    r"|<(img|audio|video)>\S+</|^!\[.*?\]\("
     r'|^<div class="markdown|^<functioncall>|^\[\{"(role|type|from)": ?"(user|system|text|human)"'
 )
 _FIELD_REFERENCE = re.compile(
     r"\b(?:the|this|these|given|following|provided) "
-    r"(title|topic|subject|source|url|category|language|keywords|tags|line|document)\b"
+    r"(title|topic|subject|source|url|category|language|keywords|tags|line"
+    r"|document|country|author)\b(?! of)"
 )
 _BARE_INSTRUCTION = re.compile(r"(translate|summari[sz]e|paraphrase|rewrite)( \w+){0,5}[.:]?")
 _TEMPLATE_TEXT = re.compile(
@@ -134,7 +136,7 @@ def _convert_value(key: str, value: Any) -> Any:
     ):
         raise UnusableError("has several names for one role")
     originals = list(map(normalize_record, value))
-    for name in (*_TIME_KEYS, "index", "idx", "turn"):
+    for name in (*_TIME_KEYS, "index", "idx", "turn", "seq_no"):
         texts = [str(item[name]).partition(".")[0] for item in originals if item.get(name)]
         if texts != sorted(texts, key=lambda text: (len(text), text)):
             raise UnusableError(f"its messages are not in the order of their field {name!r}")

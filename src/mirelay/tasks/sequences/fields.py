@@ -22,7 +22,8 @@ _METADATA_NAME = re.compile(
     r"file_?(path|name|size)|source_file|(dataset|source|model|task|author)_(name|type)|created_(by|utc)"
     r"|language_score|top_p|(latency|timestamp)_ms|unnamed_0|index_level_0|(page|repo)_url"
     r"|lang(uage)?_code|annotation_type|(token|word|char|character|message|turn|sentence|view)_count"
-    r"|(created|updated|modified|published|added|collected|recorded|generated|started|ended|sent)_at"
+    r"|(created|updated|modified|published|added|collected|recorded|generated|exported)_at"
+    r"|(started|ended|sent)_at|bit_depth|original_path"
 )
 _LIST_WORDS = frozenset(("tags", "keywords", "topics", "categories", "sources", "languages"))
 _CONTAINER_WORDS = frozenset(("metadata", "meta"))
@@ -30,22 +31,23 @@ _CONTAINER_WORDS = frozenset(("metadata", "meta"))
 _CRITICAL_WORD = re.compile(
     r"(image|img|photo|screenshot|figure|video|audio|media|attachment|table|db|context|passage|tool"
     r"|function|choice|correct|incorrect|chosen|rejected|reward|rating|feedback|(down)?vote)s?"
-    r"|documents|files|retrieved|chart|system|truncated|score|valid|deleted|flagged|offset"
+    r"|documents|files|retrieved|chart|scan|snippet|retracted|system|truncated|score|valid|deleted|flagged|offset"
 )
 # With one of these, a field such as `parent_id` or `start_time` refers to something missing.
 _REFERENCE_WORD = re.compile(
     rf"{_CRITICAL_WORD.pattern}|(pdf|file|option|parent|previous|reply|target|label|best|mask|loss"
-    r"|train|channel|track|start|begin|end|stop|from|to)s?"
+    r"|train|channel|track|cut|stream|part|start|begin|end|stop|from|to)s?"
 )
 _CRITICAL_VALUE = re.compile(
     r"\.(?:jpe?g|png|gif|webp|bmp|tiff?|heic|svg)(?:\?|$)|^data:"
     r"|^\d+[.:][\d.]+ ?[,-] ?\d+[.:][\d.]+$"
-    r"|^(?:rejected|invalid(?:ated)?|incorrect|deleted|thumbs.?down|do.?not.?train)$",
+    r"|^(?:negative.?example|rejected|invalid(?:ated)?|incorrect|deleted|thumbs.?down|do.?not.?train)$",
     re.IGNORECASE,
 )
 _MEDIA_NAME = re.compile(r"\.(?:wav|mp3|flac|m4a|ogg|mp4|mov|webm)$", re.IGNORECASE)
 _WORD = re.compile(r"[A-Z]+(?![a-z])\d*|[^\W_][^\W_A-Z]*")
 _PROSE = re.compile(r"\S+(?:\s+\S+){2,}[.?!]$|\S+(?:\s+\S+){5}|[\u3002\uff01\uff1f]")
+_ENDINGS = ("stop", "end_turn")
 _EMPTY_TEXTS = ("", "[]", "{}", "null")
 _TRUE = re.compile(r"true|\+?1([.,]0*)?")
 _FALSE = re.compile(r"false|[+-]?(0+[.,]?0*|\.0+)(e[+-]?\d+)?")
@@ -144,8 +146,12 @@ def _has_critical_field(metadata: Any, word_pattern: re.Pattern[str]) -> bool:
         elif isinstance(value, Mapping):
             fields = {key: item for key, item in value.items() if not is_empty(item)}
             words = (word for key in fields for word in split_field_name(key))
-            is_cut = fields.get("finish_reason", "stop") != "stop"
+            is_cut = any(
+                fields.get(f"{x}_reason", "stop") not in _ENDINGS for x in ("finish", "stop")
+            )
             if is_cut or any(map(word_pattern.fullmatch, words)) or find_mask(fields):
                 return True
-            pending += fields.values()
+            pending += (item for key, item in fields.items() if key not in _TRAINED_VALUES)
+        elif isinstance(value, bool) and value is not metadata:  # Such as `tests_passed`.
+            return True
     return False

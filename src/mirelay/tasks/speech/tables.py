@@ -117,7 +117,7 @@ def require_whole_recording(row: Any, recording_s: float, language: str | None) 
         ("translat", "st", "ast", "s2t")
     ):
         raise UnusableError("its row has a translation, or several different transcripts")
-    names = (language, get_first_value(fields, "language", "lang", "locale", "text_lang"))
+    names = (language, get_first_value(fields, "language", "lang", "locale", "language_code"))
     if len({match[1] for x in names if (match := _LANGUAGE_CODE.fullmatch(str(x).lower()))}) > 1:
         raise UnusableError(f"its row's language is not the network's, which is {language!r}")
     up_votes, down_votes = (_parse_time(fields.get(key)) for key in _VOTE_KEYS)

@@ -13,7 +13,8 @@ _ANNOTATIONS = {
     "a timestamp or several columns": re.compile(
         rf"\b0?0:\d\d|\d:\d\d[:.,]\d|\d\.\d+m?s?[\s,;\u2013-]+\d+\.\d|\S *\t\s*\S"
         rf"|^\W*(?:\d+:\d\d|0[.,]\d|0\s*[,;\u2013-]\s*\d|{_NUMBER}\s+{_NUMBER}\s+[^\W\d]|\d+,\d+,[^\d\s]"
-        r"|\d+m?s\s*-)|\dm\d+s|\d[;.]\d\d[;.]\d\d\b",
+        r"|\d+m?s\s*-)|^\W*0 ?s(?:ec)?\b|\A[A-Z\d]*\d{4}[A-Z][A-Z\d]* |\" ?: ?\""
+        r"|\dm\d+s|\d[;.]\d\d[;.]\d\d\b",
         re.MULTILINE,
     ),
     # One word, or up to three that have no lowercase initial.

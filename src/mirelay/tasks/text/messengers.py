@@ -44,10 +44,16 @@ _BARE_HEADER = re.compile(
     r"|\[[^\]\n]{8,24}\] (<<<|>>>) )",
     re.MULTILINE,
 )
+# WhatsApp's words around the time depend on the locale.
+_WHATSAPP_HEADER = re.compile(
+    r"^\W{0,3}\d{1,4}[./-] ?\d{1,2}[./-] ?\d{1,4}\D{1,25}\d{1,2}[:.]\d\d[^\n\]-]{0,25}(?: - |\] )"
+    r"([^:\n]{1,60}): ",
+    re.MULTILINE,
+)
 _IGNORED = re.compile("[*\r\u200e\u200f\u202a-\u202e\ufeff]|^[> ]+", re.MULTILINE)
 _LOG_LEVEL = re.compile(r"\b(?:TRACE|DEBUG|INFO|WARN|WARNING|ERROR|FATAL)\b")
 _LOG_OR_PROSE = re.compile(
-    rf"{_LOG_LEVEL.pattern}|\b[a-z]{{3,}}\. |\bsaid\b|(?:\S+ ){{5}}|^[\d./-]+$"
+    rf"{_LOG_LEVEL.pattern}|\b[a-z]{{3,}}\. |\bsaid\b|^Posted\b|(?:\S+ ){{5}}|^[\d./-]+$"
 )
 _MAX_HEADER_LENGTH = 160
 
@@ -60,7 +66,8 @@ def is_messenger_export(text: str, path: bytes) -> bool:
     bare_count = sum(count for _, count in bare_senders.most_common(2))
     is_timetable = len(bare_senders) == 1 and bool(next(iter(bare_senders))[0])
     is_bare = not is_timetable and bare_count >= max(4, bare_senders.total() * 0.6)
-    is_found = is_bare or _has_timed_headers(text)
+    senders = [item for item in _WHATSAPP_HEADER.findall(text) if not _LOG_LEVEL.search(item)]
+    is_found = is_bare or len(senders) > 1 or _has_timed_headers(text)
     get_format_scope().has_skipped_text |= is_found
     return is_found
 
