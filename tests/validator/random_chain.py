@@ -107,7 +107,10 @@ class RandomChain:
 
     def append_delta(self, delta):
         turn, versions = self._accept_delta(delta)
-        self.driver.report_audit(turn.turn_id)
+        # Without evidence, a turn neither drains the reward pool nor enters the cohort.
+        subject_hash = self.driver.hash_turn(turn.turn_id)
+        report = commands.ReportAudit(turn.turn_id, subject_hash, 0, agreement_percent=0)
+        self.driver.send(VALIDATORS[1], report)
         self.driver.advance_time(WINDOW_MS)
         return turn, versions
 
@@ -134,6 +137,6 @@ class RandomChain:
             _GRADIENT, np.arange(_EXAMPLE_COUNT), anchor=versions[0], compute_losses=loss
         )
         report = await auditor.audit_turn(turn, self, versions, _LIMITS, self.metric, gradient)
-        self.driver.send(VALIDATORS[1], report)
+        self.driver.send(VALIDATORS[1], replace(report, agreement_percent=0))
         self.driver.advance_time(WINDOW_MS)
         return report.score_micros
