@@ -44,6 +44,16 @@ All 592 ledgers of the archives verify. So do six ledgers of 160 to 460 turns th
 
 `python -m benchmarks.release_upgrade cf149dd0 DIRECTORY --leader-position 0` upgraded three replicas and two validators one machine at a time, under three contributors.
 One turn was voided, 57 were paid under rules 5 and 39 under rules 6, and nobody lost a credit. Each old contributor exited with the request to upgrade, and kept its ticket. That run preceded the new gate and pay.
+With both, an upgrade after a full stop voided one turn, paid 8 and forfeited nothing.
+
+## Fault tests
+
+The deterministic simulator passed 420 new seeds from 5000: 300 mixed ones, and 60 each of `rules_upgrade` and `frequent_undos`. An earlier seed of `rules_upgrade` had failed,
+because I had taught the checkers that evidence forfeits nothing, but not that a turn of retired rules never does.
+
+`benchmarks.promise_check run --seconds 120 --seed 101` had only three cores, and was stopped after 21 minutes, before its restore. The checker then read its record and the longest log:
+767 versions, 62 of them scaled, and three backdoors that evidence undid without a forfeit. Of 811,228 checks, one failed. A replica still answered `rate_limited` to the rebuild of an archived version when the observer's timeout ended.
+That limit counts seconds of rebuilding, so the overloaded cores are the likely cause, but no run on more cores has confirmed it.
 
 ## Cost
 
