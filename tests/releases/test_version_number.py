@@ -5,8 +5,8 @@ import tomllib
 from pathlib import Path
 
 ROOT = Path(__file__).parents[2]
-# Of commits 4cd41ba, 6b06b76, 2ed6c393 and b5408f5b.
-RELEASED_VERSIONS = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"}
+# Of commits 4cd41ba, 6b06b76, 2ed6c393, b5408f5b and cf149dd0.
+RELEASED_VERSIONS = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"}
 
 
 def test_version_is_new_and_heads_the_changelog():
