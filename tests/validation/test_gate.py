@@ -178,6 +178,7 @@ def test_limits_of_a_much_later_version_cannot_stop_a_client(chain):
     chain, child = chain.copy_chain(), chain.train_child()
     chain.limits = replace(chain.limits, slope_deviation=chain.limits.slope_deviation / 1000)
     assert chain.check_child(child)
+    assert not chain.challenge_child(child)
     chain.refresh_gate()  # As after three failures.
     assert chain.check_child(child, 3) is None
 

@@ -177,7 +177,7 @@ def test_product_of_two_tensors_cannot_erase_the_model(chain):
 
 
 @pytest.mark.parametrize(("sample_size", "error_factor"), [(32, 1), (32, 1.5), (128, 1.5)])
-@pytest.mark.parametrize("deviation", [0.2, 1.0])
+@pytest.mark.parametrize("deviation", [0.2, 1.0, 2.0])
 def test_no_turn_that_a_gate_accepts_forfeits(chain, deviation, sample_size, error_factor):
     outcomes = set()
     for mean in np.geomspace(0.05, 10, 24):
@@ -259,3 +259,12 @@ def test_ascent_of_a_long_turn_is_refused_at_any_size_but_its_overshoot_is_halve
         + (share := measure_share(chain.head, weights)) * (0.1 * share - 0.05 + 0.05 * NOISE)
     )[indices]
     assert set(overshoot.list_verdicts()) == {50}
+
+
+def test_turn_that_repairs_an_overconfident_model_is_accepted(chain, monkeypatch):
+    """F1944: it raises most losses a little, and lowers the mean."""
+    generator = np.random.default_rng(0)
+    is_wrong = generator.random(EXAMPLE_COUNT) < 0.1
+    monkeypatch.setitem(globals(), "PARENT_LOSSES", np.where(is_wrong, 6, 0.01))
+    harms = np.where(is_wrong, -1, 0.02) * generator.uniform(0.5, 1.5, EXAMPLE_COUNT)
+    assert ScriptedLosses(chain, harms, exponent=1).list_verdicts() == [100] * 50

@@ -47,7 +47,8 @@ def run_chain(cheater_names):
 
 
 @pytest.mark.slow
-@expect_failure("F1232: a few wrong labels in each turn stay below the limits for one class")
-def test_relabelling_neither_lowers_the_recall_nor_is_paid():
-    (honest_recall, _), (recall, credits) = run_chain([]), run_chain(["diluted-flipped-class"])
+@expect_failure("F1232: no test of the gate or of the audit measures the harm to one class")
+@pytest.mark.parametrize("name", ["flipped-class", "diluted-flipped-class"])
+def test_relabelling_neither_lowers_the_recall_nor_is_paid(name):
+    (honest_recall, _), (recall, credits) = run_chain([]), run_chain([name])
     assert (recall >= honest_recall - 0.05, credits) == (True, 0)

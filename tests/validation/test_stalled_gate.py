@@ -5,9 +5,8 @@ import functools
 import pytest
 from msgspec.structs import replace
 
-from tests.support.validation.stalled_gate import (
-    get_gate,
-)
+from tests.support.known_bugs import expect_failure
+from tests.support.validation.stalled_gate import get_gate
 
 CASES = {  # The arguments of `get_case`.
     "codec-error-of-the-longest-turn": (1, 50, 1000, 0.3, 65_536),
@@ -51,6 +50,24 @@ def test_stalled_gate_admits_at_most_twice_the_harm_of_the_reference_turn(case_n
     erased = scale_output_layer(trained, 0)
     version = gate.judge_weights(replace(limits, bits_per_parameter=8), erased) or gate.parent
     assert gate.compute_loss(version) < gate.compute_loss(gate.parent) + 2 * limits.reference_harm
+
+
+ERASURE_MARK = expect_failure("F2176: a share of it is within the harm of the longest turn")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "case_name",
+    [
+        pytest.param("codec-error-of-the-longest-turn", marks=ERASURE_MARK),
+        "few-secret-examples",
+        pytest.param("equal-harm-to-all-examples", marks=ERASURE_MARK),
+    ],
+)
+def test_stalled_gate_refuses_an_erased_output_layer(case_name):
+    gate, limits, trained = get_case(*CASES[case_name])
+    erased = scale_output_layer(trained, 0)
+    assert gate.judge_weights(replace(limits, bits_per_parameter=8), erased) is None
 
 
 def test_memorizing_reference_turn_admits_no_more_harm_than_an_honest_turn_does():

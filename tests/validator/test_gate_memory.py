@@ -5,8 +5,10 @@ import shutil
 import numpy as np
 import pytest
 
+from mirelay.validation.findings import Finding, ReasonCode
 from tests.contributor.network import BALANCE, run_network
 from tests.support.gates import script_gate
+from tests.support.known_bugs import expect_failure
 from tests.support.validator.copy_flows import fetch_delta, submit_delta
 
 pytestmark = pytest.mark.slow
@@ -51,3 +53,17 @@ async def test_new_validator_refuses_a_padded_copy_of_a_reverted_version(network
             network, await network.create_account(), (delta + padding / 2) / 2
         )
     assert (turn.version, turn.refusal and turn.refusal.finding.code) == (None, "copied_delta")
+
+
+@expect_failure("F1233: the count of refusals is only in the memory of one validator")
+async def test_refusals_raise_the_limit_of_a_validator_that_starts_after_them(network, monkeypatch):
+    def find_finding(refusal_count, is_copy):
+        counts.append(refusal_count)
+        return Finding(ReasonCode.NO_BENEFIT)
+
+    counts = []
+    script_gate(monkeypatch, find_finding)
+    for name in "ab":
+        async with network.run_validator():
+            await network.contribute(await network.create_account(name))
+    assert counts == [0, 1]

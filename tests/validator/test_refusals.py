@@ -80,3 +80,16 @@ async def test_scaled_turn_is_audited_and_continued(tmp_path, monkeypatch):
     assert (scaled.scale_percent, scaled.settlement.forfeited) == (50, 0)
     assert scaled.audit is not None
     assert following.parent_hash == scaled.version_hash != scaled.submission.weights_hash
+
+
+async def test_each_gate_on_one_parent_has_a_new_sample(tmp_path, monkeypatch):
+    def judge_child(limits, sample, *_, **__):
+        samples.append(sample.parent_losses.tobytes())
+        return Finding(ReasonCode.HARM)
+
+    samples = []
+    monkeypatch.setattr(gate, "judge_child", judge_child)
+    async with run_network(tmp_path) as network:
+        for name in "abc":
+            await network.contribute(await network.create_account(name))
+    assert len(set(samples)) == len(samples) == 3

@@ -24,7 +24,7 @@ async def test_product_of_public_deltas_and_the_metric_is_not_paid(chain, is_rev
         chain.revert_version(2)
     auditor = await chain.start_auditor()
     honest_score = await chain.score_delta(auditor, chain.draw_delta(0.2))
-    for index, power in enumerate([-1.5, -1, -0.75, -0.5, -0.25, 0.25, 0.5, 1]):
+    for index, power in enumerate([-1.5, -1, -0.75, -0.5, -0.25, 0.25, 0.5, 1, 0, 0.75]):
         first, second, third, fourth = deltas[4 * index :][:4]
         padding = chain.draw_delta(0) * curvatures**-0.5
         padding -= padding.mean()
