@@ -54,4 +54,4 @@ selects the replica.
 ## Open
 
 A device whose poll is late, as during the import of torch on a busy machine, can switch to a route through a follower. That lasts up to 30 s, and has no channel.
-It affected 3 of 32 uploads in one run, each about 0.5 to 1.2 s slower.
+In short runs that began on overloaded cores, that affected 3 of 32 to 10 of 22 large uploads, each up to 1.2 s slower.
