@@ -1,5 +1,7 @@
 # The preconditioned recipe
 
+**[A later entry](fixed-rate.md) changes the direction, the label prior, the update size and the rate.**
+
 A relay with AdamW ends far below pooled training. The proposal was one pass per turn, preconditioned with the population's [metric](metric.md).
 
 **Decision: pretrained models use Muon on gradients that are whitened on both sides,** with Polyak's step size and a [steered rate](rate-steering.md).

@@ -1,5 +1,7 @@
 # Steering the learning rate
 
+**Replaced by a [fixed rate](fixed-rate.md), because steering held it too high for a long chain.**
+
 The best rate of the [preconditioned recipe](preconditioned-recipe.md) is about 3 on photos and 0.7 on chat and speech, so no default fits all.
 
 **Decision: validators steer it.** Every 8 versions they fit a parabola to the loss of 256 secret examples at the head, 8 versions earlier, and the midpoint.
