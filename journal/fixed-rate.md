@@ -6,7 +6,7 @@ Separate small models disagreed on the remedy: `natural` at a fixed rate, or whi
 **Decision:**
 
 1. The rate is set once, and is neither steered nor decayed. It is 1.2 unless trial turns object.
-2. `whitened-muon` stays the optimizer of all pretrained models, but equalizes only 16 singular values. That beat both candidates.
+2. `whitened-muon` stays the optimizer of all pretrained models, but equalizes only 16 singular values. That matched or beat both candidates.
 3. The label prior is 3 instead of 0.3.
 4. An update has about 128 examples in every task, and a turn has the nearest number of updates.
 5. Whitened quantization is not built.
@@ -15,7 +15,23 @@ Separate small models disagreed on the remedy: `natural` at a fixed rate, or whi
 
 These runs have the product's gate, and the long ones 10% cheaters. Cells are accuracy in percent (loss). Seeds from 100 on were not used for tuning.
 
-@RESULT@
+| At depth 4 and 0.65 bits | Operator alone | 0.5.0 | Now | Pooled | Gap; share of the gain |
+|---|---|---|---|---|---|
+| Tiny ImageNet, 770 turns, seed 100 | 26.1 | 53.0 (1.878) | 60.7 (1.549) | 65.2 (1.350) | 4.5; 88% |
+| Seed 101 | 25.5 | | 60.7 (1.564) | 65.9 (1.374) | **5.25**; 87% |
+| Seed 1, 774 turns | 26.1 | | 61.3 (1.527) | 65.7 (1.352) | 4.4; 89% |
+| CIFAR-10, 320 turns, seed 100 | 71.8 | | 82.5 (0.516) | 84.6 (0.448) | 2.0; 84% |
+| Seed 1, 329 turns | 69.8 | | 81.4 (0.542) | 84.5 (0.546) | 3.1; 79% |
+| Chat, 333 turns, seed 1, 2,048 secret examples | 40.5 | | 49.5 (2.082) | 51.8 (1.926), on another split | 2.4; about **79%** |
+| Chat, 30 turns, seed 1, 1,024 secret examples | 40.3 | 43.2 (2.509) | 43.3 (2.471) | | |
+| Speech, 45 turns, seed 1: word errors | 6.6 | 4.4 (0.049) | 4.4 (0.047) | 2.7 (0.031) | 1.7; 58% |
+| `photo-classes` with three blocks at 112 pixels, 100 classes of Tiny ImageNet, 60 turns, seed 1 | 48.7 | 70.9 (1.121) | 71.0 (**1.146**) | | |
+
+**The goals were 5 points and 87% on photos, and 80% on chat. One of two new seeds misses the first, and chat is at the edge.** In the last four rows, version 0 stands for the operator alone.
+The short photo chain has the same accuracy as with 0.5.0, whose gate refused 10 of its turns, but a 2% higher loss.
+
+On seed 100, honest turns alone reached 61.0 (1.534), depth 16 reached 60.5 (1.554), and 1,024 secret examples 61.2 (1.517), on another split. The recall of the relabelled class fell from 32 to 21%, which is 2 of its 19 test photos.
+A chain of 770 turns takes 520 s of one core, of which training is 85, the codec 30, and the validators' work 380. With 0.5.0 it took 1,200.
 
 ## Method
 
@@ -57,6 +73,7 @@ Pooled runs, as rate, batch and epochs of Muon:
 Amplifying all the others probably adds mostly noise, and spends the codec's bits on it. With 16, chat and speech need no smaller updates, so that special case is gone too.
 
 `natural` was the default for ten minutes, for its speed, with an exception for speech. One direction for a 4,096 x 1,024 matrix took 20 ms of one core with `natural`, 49 ms with 16 values, and 67 ms with 128.
+[A later form](member-slot.md#muon-without-a-whitened-matrix) removed most of that difference.
 
 ## The rate
 
@@ -98,7 +115,7 @@ The constants come from these four workloads, and the second case from speech al
 
 ### Upgraded networks
 
-Their factor stays in the ledger, and was 4 to 8 in these runs of 0.5.0. Each refresh of the limits halves it while it exceeds 1 and the rate exceeds 1.8. The rate then ends between 0.9 and 1.8, or below the recipe's own.
+Their factor stays in the ledger, and was 1.75 to 8 in these runs of 0.5.0. Each refresh of the limits halves it while it exceeds 1 and the rate exceeds 1.8. The rate then ends between 0.9 and 1.8, or below the recipe's own.
 Halving down to the first rate would leave speech at 0.6. Stored recipes keep their `update_example_count`, and take the new direction and label prior with the client.
 
 ## What each other change gains by itself
@@ -108,7 +125,7 @@ Halving down to the first rate would leave speech at 0.6. Stored recipes keep th
 | Label prior 0.3, 3; `natural` at 1.3 | 59.8 (1.577), 60.6 (1.525) | CIFAR-10: 81.2 (0.548), 81.5 (0.535) |
 | Updates rounded up, to the nearest; `natural` | 60.8 (1.534), 61.6 (1.523) | |
 | Depth 4, 16; `natural` | 61.6 (1.523), 61.5 (1.542) | |
-| Depth 4, 16; 16 values | 61.9 (1.503), 62.0 (1.508) | @DEPTH@ |
+| Depth 4, 16; 16 values | 61.9 (1.503), 62.0 (1.508) | CIFAR-10: 81.7 (0.532), 81.9 (0.540). Chat: 49.9 (2.067), **49.0 (2.109)**; 49.3 (2.079) at 8, and 49.2 (2.083) at 10. Speech at rate 2.1 and depth 16: 4.4 (0.051) |
 | 0.65 bits, 2.25; `natural` | 61.6 (1.523), 63.3 (1.464) | |
 | Whitened quantization; `natural` at 1.3 | 60.6 (1.525), 62.1 (1.496) | Chat: 49.5 (2.067), 49.9 (2.048) |
 | Whitened quantization; 16 values | 61.9 (1.503), 61.8 (1.490) | |
@@ -118,10 +135,10 @@ Halving down to the first rate would leave speech at 0.6. Stored recipes keep th
 - Rounding up gave a collection of 129 examples two full steps on 65 each.
 - **Whitened quantization gains under 1% of the loss with the chosen direction,** and no accuracy. That does not pay for a bit-exact matrix product in every decoder, or for a metric in every follower.
 - **Bits are the largest remaining lever,** at 1.8 points. The earlier finding that more bits gain little came from short chains.
-- Depth flatters here: a turn has only four or five batches of photos, and the last is on the true parent.
+- **Depth costs nothing on photos, but does on chat,** whose share of the gain is 84% at depth 4, 78% at 10, and 76% at 16. A lower rate for deep pipelines was not tried.
 
 ## Wrong guesses
 
 - **"The choice is between `natural` and whitened Muon."** The clipped form was tried only to make the update cheaper.
-- **"A relative step size transfers between tasks."** At their best rates, photos with one block, CIFAR-10 and chat all settle near 2.5%, but two blocks settle at 1%, and lose 2 points at 2%.
+- **"A relative step size transfers between tasks."** At their best rates, photos with one block, CIFAR-10 and chat all settle between 1.4 and 2.4%, but two blocks settle at 0.9%, and lose 2 points at 1.7%.
 - **"Speech needs a low rate."** That held on noisy digits. Where the loss is near 0, so is Polyak's step.

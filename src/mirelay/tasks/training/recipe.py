@@ -40,9 +40,9 @@ class RecipeSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw
     optimizer: Literal["task", "adamw", "muon", "natural", "whitened-muon"]
     """`task` is the optimizer of the task's own `TrainingRecipe`. The last two use the metric.
 
-    `natural` updates in 40% of the time of `whitened-muon`, and reveals less. It is no default,
-    because it ends about half a point lower. Select it if the update dominates the handoff, or for
-    `epsilon` (journal/fixed-rate.md).
+    `natural` is slightly faster than `whitened-muon`, and reveals less. It is no default,
+    because it ends about half a point lower. Select it to reveal less of each example, as
+    `epsilon` does (journal/fixed-rate.md).
     """
     learning_rate: Annotated[float, Meta(gt=0, le=100)] | None = None
     """The rate at version 0. None keeps the rates of the task's own optimizer."""
