@@ -32,6 +32,6 @@ before it takes the lost rewards out of the paid rows, so without a loss every a
 **Results.** On seeds 100 to 399, none of 1,200 histories paid twice or withheld a credit. In 1,200 more without a restore each reference got its withdrawals, and in 600 no lost reward redirected a payment.
 Taking out half of each surviving reward too fails 64 of the file's 85 tests. The histories have no forfeits, which `test_payouts.py` combines with vouchers only.
 
-**What remains.** A row of 0.5.0 or earlier names no reward.
+**What remains.** A row of 0.5.0 or earlier names no reward, and a later one only [its newest 800](../independent-reader-and-payout-test.md#payouts).
 
 **Test.** `operator/test_payout_histories.py`, which has that remainder as an expected failure.
