@@ -101,6 +101,7 @@ No chain here is longer than 774 turns, so 40,000 is an extrapolation. `decay_ve
 Three trial turns run at 1.2, and each is scored on 256 other secret examples.
 
 - If they raise that loss by over 2%, the rate falls until they do not. Chat got 0.53 to 0.55.
+- It also falls while they change the median matrix by over half, which is four times the most on these workloads. In a tiny language model with random weights, a turn at 1.2 changed it by nine times its norm, but the loss saturated and rose by only 1%. Five such turns raised the export's loss.
 - If they lower it, and change the median matrix by under 2.5%, the rate rises toward that change, up to 3. It must still lower the loss, and pass the long trial of [F1761](bugs/F1761-steered-rate-stops-chain.md). Speech got 2.1, and the unpooled photo scenario 1.5.
 - Pooled tokens keep 1.2.
 

@@ -89,8 +89,8 @@ def test_non_finite_secret_loss_does_not_prevent_a_metric(monkeypatch, value):
 
 
 def test_limits_that_would_not_decode_are_not_published(monkeypatch):
-    monkeypatch.setattr(references, "encode_turn", lambda head, *_: ((), head))
     previous = Steering(version=4, limits_json=encode_limits(get_chain().limits))
+    monkeypatch.setattr(references, "encode_turn", lambda head, *_: ((), head))
     assert decode_limits(measure_record(0.3, previous)[0].limits_json) == get_chain().limits
 
 

@@ -18,6 +18,7 @@ from mirelay.weights.model_weights import Weights
 USUAL_RATE, MAX_RATE = 1.2, 3.0
 
 _TARGET_CHANGE = 0.025  # Of a matrix by one update, relative to its norm.
+_MAX_CHANGE = 0.5  # After a far larger one, the loss can saturate and hide the harm.
 _MAX_LOSS_RISE = 0.02
 _MIN_RATE_SHARE, _MAX_RATE_SHARE = 1 / 4, math.sqrt(1 / 2)  # Of the rate of a failed trial.
 _TURN_COUNT, _HELD_OUT_EXAMPLE_COUNT, _MAX_ATTEMPT_COUNT = 3, 256, 6
@@ -51,7 +52,7 @@ def find_learning_rate(
             losses.append(runner.compute_losses(child, secret_data, sample))
         before, after = head_losses[is_counted].sum(), np.concatenate(losses)[is_counted].sum()
         rise = float(after - before) / max(float(before), 1e-12)
-        return statistics.median(changes or [math.inf]), math.inf if math.isnan(rise) else rise
+        return statistics.median(changes or [0.0]), math.inf if math.isnan(rise) else rise
 
     change, rise = run_turns(replace(recipe, learning_rate=USUAL_RATE))
     rate = min(USUAL_RATE * _TARGET_CHANGE / change, MAX_RATE) if change and rise < 0 else 0
@@ -63,10 +64,10 @@ def find_learning_rate(
         rate *= _MAX_RATE_SHARE
     rate = USUAL_RATE
     for _ in range(_MAX_ATTEMPT_COUNT):
-        if rise <= _MAX_LOSS_RISE:
+        if (excess := max(math.sqrt(max(rise, 0) / _MAX_LOSS_RISE), change / _MAX_CHANGE)) <= 1:
             break
-        rate *= min(max(math.sqrt(_MAX_LOSS_RISE / rise), _MIN_RATE_SHARE), _MAX_RATE_SHARE)
-        _, rise = run_turns(replace(recipe, learning_rate=rate))
+        rate *= min(max(1 / excess, _MIN_RATE_SHARE), _MAX_RATE_SHARE)
+        change, rise = run_turns(replace(recipe, learning_rate=rate))
     return float(f"{rate:.2g}")
 
 
