@@ -13,6 +13,7 @@ list the open ones. [Fault schedules](fault-schedules.md) describes what the sim
 
 ## Ledger and replicas
 
+- [Rules 6](rules-6.md): retiring rules 4 and 5, and the live upgrade.
 - [Consensus](consensus.md): why Raft is written here, and how old or empty disks recover.
 - [Blobs and commits](blobs-and-commits.md): a replica appends an entry only after it has the entry's blobs.
 - [Blob storage](blob-storage.md): durable writes, corruption, and reads during a snapshot's rebuild.
@@ -40,6 +41,12 @@ list the open ones. [Fault schedules](fault-schedules.md) describes what the sim
 
 ## Turns and handoffs
 
+- [Release 0.5.0 at full size](full-size-at-0.5.0.md): where its time went, by phase and by block.
+- [The member's slot](member-slot.md): what moved out of it, what each change gained, and what remains.
+- [The handoff's transport](handoff-transport.md): the serial steps beside their limits, and what each change gained.
+- [Channels](channels.md): one WebSocket with the same handlers, and who sends a delta.
+- [Streamed uploads](streamed-uploads.md): the window, and forwarding to followers.
+- [Pipelined commits](pipelined-commits.md): the gate beside the first commit, and what had depended on the barrier.
 - [Slots](slots.md): why holders and fees ended, and twelve rules for admission.
 - [Slots under attack](slots-under-attack.md): stallers, slow links and faults on real processes.
 - [The contributor under slots](contributor-under-slots.md): changes in the data, memory, and F1100 to F1106.
@@ -63,6 +70,10 @@ list the open ones. [Fault schedules](fault-schedules.md) describes what the sim
 
 ## Checks and pay
 
+- [A gate of fixed cost](fixed-cost-gate.md): scaling instead of refusing, and each test's ablation.
+- [Scaled versions](scaled-versions.md): the same bits on every machine.
+- [Pay that lasts](lasting-pay.md): a price for evidence of real examples, forgeries of it, and when assignment stops.
+- [Evidence without a forfeit](evidence-without-forfeit.md): what an upheld trigger costs, and whom.
 - [A preconditioned recipe](preconditioned-recipe.md): one pass against today's recipe and pooled training.
 - [Rate steering](rate-steering.md): validators steer the learning rate by the secret loss.
 - [A bounded gate](bounded-gate.md): a cap and one slope test against today's gate, with pay.
@@ -95,6 +106,10 @@ list the open ones. [Fault schedules](fault-schedules.md) describes what the sim
 
 ## Tasks
 
+- [A fixed rate](fixed-rate.md): the optimizer and the rate on long chains of photos, chat and speech.
+- [The export's average](export-average.md): what it gains, and who keeps it.
+- [The bias refit](bias-refit.md): shrinking the offsets of rare classes.
+- [Readers that fail closed](fail-closed-readers.md): unknown fields, annotations, messenger exports and damaged audio.
 - [Chat and speech](chat-and-speech.md): two built-in tasks on one layer for pretrained models.
 - [Frozen blobs](frozen-blobs.md): taking frozen weights out of each version.
 - [The prefix cache](prefix-cache.md): computing the frozen layers once.
@@ -143,6 +158,8 @@ list the open ones. [Fault schedules](fault-schedules.md) describes what the sim
 
 ## Tests and measurements
 
+- [Review of the redesign](redesign-review.md): which checks became weaker, three lost guarantees, and the safety of the new paths.
+- [An independent test of readers and payouts](independent-reader-and-payout-test.md): model-written files, and random payout histories.
 - [The history checker](history-checker.md): the promises, checked from what clients saw.
 - [Deterministic simulation](deterministic-simulation.md): whole replicas on a simulated clock.
 - [Fault injection](fault-injection.md): faults of real processes, without root.
