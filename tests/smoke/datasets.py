@@ -98,7 +98,7 @@ def _write_conversation_set(path, seeds):
 
 def _write_recording_set(path, seeds):
     for seed in seeds:
-        write_tone(path / f"{seed}.wav", 400 * (1 + seed % 3) + seed / 20, seconds=0.05)
+        write_tone(path / f"{seed}.wav", 400 * (1 + seed % 3) + seed / 20, seconds=0.2)
         (path / f"{seed}.txt").write_text(("low", "middle", "high")[seed % 3])
 
 
