@@ -80,3 +80,9 @@ The goal is 250 ms at 99% on 8 cores, which was not measured. A gate with a seco
 
 One pass of one photo takes 13 CPU ms on one thread. A gradient on 4,096 examples is 4 passes of each, and 700 versions have 31 gradients. By that count, they cost **9 CPU s a version on each validator**, the limits 2, and the gate and its preparation 1 to 2.
 On 5 contended threads, gradients and limits took 1.7 times as much. Two validators thus need at least 22 CPU s a version before audits, against a goal of 15. Not tried: one validator for both gates and audits, an interval of a quarter of the version, and reusing the previous calibration, which is a quarter of a gradient.
+
+## After the review
+
+- **F2176.** After 8 refusals on an unusually good version, the gate scaled an erased output layer into its bound, and the loss rose up to 228 times. A stalled gate now refuses what exceeds its bound, which is twice the harm of a whole honest turn.
+  A cheater can still fit a delta to that bound herself. With 1,000 steps at 0.3 bits, one multiplied the loss by 156.
+- **F2232.** A challenge now uses the limits of the turn's assignment, so a smaller secret dataset cannot lower its limit. But an honest turn can harm examples of another distribution. A turn that is open during a rotation can therefore be undone, but never forfeits.

@@ -185,6 +185,18 @@ def test_self_challenge_loses_half_of_the_deposit(driver, challenger):
     assert total == 2 * INITIAL_BALANCE - DEPOSIT // 2
 
 
+def test_turn_from_before_a_rotation_is_undone_but_keeps_its_deposit(driver):
+    """F2232: an honest turn can harm examples of another distribution than its gate read."""
+    earlier_id = driver.complete_turn(HOLDER)
+    driver.send(OPERATOR, commands.RotateSecret("1" * 64))
+    later_id = driver.complete_turn(HOLDER)
+    for turn_id in later_id, earlier_id:
+        driver.report_challenge(driver.start_challenge(turn_id), is_upheld=True)
+    earlier, later = (driver.state.turns[item] for item in (earlier_id, later_id))
+    assert (earlier.is_overturned, earlier.settlement) == (True, None)
+    assert later.settlement.forfeited == DEPOSIT
+
+
 def test_operator_cannot_return_to_an_earlier_secret(driver):
     first_hash = driver.state.secret_data_hash
     entry = driver.send(HOLDER, commands.RotateSecret("1" * 64))

@@ -52,22 +52,20 @@ def test_stalled_gate_admits_at_most_twice_the_harm_of_the_reference_turn(case_n
     assert gate.compute_loss(version) < gate.compute_loss(gate.parent) + 2 * limits.reference_harm
 
 
-ERASURE_MARK = expect_failure("F2176: a share of it is within the harm of the longest turn")
-
-
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "case_name",
-    [
-        pytest.param("codec-error-of-the-longest-turn", marks=ERASURE_MARK),
-        "few-secret-examples",
-        pytest.param("equal-harm-to-all-examples", marks=ERASURE_MARK),
-    ],
-)
+@pytest.mark.parametrize("case_name", CASES)
 def test_stalled_gate_refuses_an_erased_output_layer(case_name):
     gate, limits, trained = get_case(*CASES[case_name])
     erased = scale_output_layer(trained, 0)
     assert gate.judge_weights(replace(limits, bits_per_parameter=8), erased) is None
+
+
+@pytest.mark.slow
+@expect_failure("F2176: a delta that its author fits to the harm of the longest turn passes")
+def test_stalled_gate_refuses_a_layer_that_multiplies_the_loss_by_100():
+    gate, limits, _ = get_case(*CASES["codec-error-of-the-longest-turn"])
+    damaged = scale_output_layer(gate.parent, 0.8)
+    assert gate.judge_weights(replace(limits, bits_per_parameter=8), damaged) is None
 
 
 def test_memorizing_reference_turn_admits_no_more_harm_than_an_honest_turn_does():

@@ -378,6 +378,8 @@ class LedgerState(Struct, kw_only=True):
                 self._change_payout_hold(event.is_held)
             case events.SecretRotated():
                 self.secret_data_hashes.append(event.secret_data_hash)
+                for turn_id in self._open_turn_ids:
+                    self._update_turn(turn_id, precedes_rotation=True)
                 self.evaluation_breaks += [item.version for item in self.evaluations[-1:]]
                 if self.unevaluated_version is not None:  # Its job can end on either dataset.
                     self.evaluation_breaks.append(self.unevaluated_version)

@@ -140,6 +140,7 @@ class Turn(Message, frozen=True):
     steering_revision: int = 0  # At assignment.
     scale_percent: int = 100  # The share of the submitted delta that `version` has.
     version_hash: str | None = None  # The submission's `weights_hash`, unless it was scaled.
+    precedes_rotation: bool = False  # The secret dataset changed while it was open.
 
     @property
     def reward(self) -> int | None:

@@ -105,7 +105,8 @@ def judge_child(
         version, harms, excess = evaluate_scale(percent)
         if is_screened and _is_noise(limits, delta, harms * 100 / percent):
             return Finding(ReasonCode.NO_BENEFIT)
-        if percent > (percent := _round_scale(percent / 100 / max(excess, 1))):
+        # A stalled gate's bound already fits whole honest turns, and can be very wide (F2176).
+        if may_refuse and percent > (percent := _round_scale(percent / 100 / max(excess, 1))):
             version, _, excess = evaluate_scale(percent)
     except NonFiniteLossError:
         return Finding(ReasonCode.NON_FINITE_LOSS)

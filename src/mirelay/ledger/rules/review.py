@@ -109,8 +109,9 @@ def can_forfeit(turn: Turn, challenge: Challenge) -> bool:
 
     An accomplice can make an honest turn activate a trigger (journal/evidence-without-forfeit.md).
     The limit on harm follows from the gate of rules 6, which an earlier turn has not passed.
+    It holds only on the secret dataset that the gate read (F2232).
     """
-    return not challenge.evidence and turn.rules_version >= 6
+    return not challenge.evidence and turn.rules_version >= 6 and not turn.precedes_rotation
 
 
 def create_award(state: LedgerState, challenge: Challenge) -> list[Event]:

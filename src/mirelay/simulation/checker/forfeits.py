@@ -42,9 +42,13 @@ def check_forfeits(ledger: LedgerView, history: History) -> Iterator[str]:
 
 
 def _can_forfeit(ledger: LedgerView, confirmation: Event) -> bool:
-    """Neither a challenge with evidence can, nor one of a turn from before rules 6."""
+    """No challenge with evidence can, nor one of a turn from before rules 6 or a rotation."""
     assignments = ledger.get_turn_events("turn_assigned", confirmation["turn_id"])
     is_retired = any(ledger.get_entry(item.index)["rules_version"] < 6 for item in assignments)
+    rotations = ledger.get_events("secret_rotated")
+    is_retired |= any(
+        start.index < item.index < confirmation.index for start in assignments for item in rotations
+    )
     return not is_retired and not any(
         event["challenge"].get("evidence")
         for event in ledger.get_turn_events("challenge_opened", confirmation["turn_id"])
