@@ -76,7 +76,7 @@ It is 3 times the gate's bound for 32 examples, with harms capped at their 70% q
 | Slope and one forward pass | 178 | 344 |
 | **Gate** | **293** | **579** |
 
-The goal is 250 ms at 99% on 8 cores, which was not measured. A gate with a second pass took about twice as long. No gate of the five chains above needed one. About 50 ms of a pass is serial: binding the weights, the write guard, and decoding photos whose frozen outputs are cached.
+The goal is 250 ms at 99% on 8 cores. On 8 cores that other processes also used, the figures were 446 and 1,219 ms. Idle cores were not measured. A gate with a second pass took about twice as long. No gate of the five chains above needed one. About 50 ms of a pass is serial: binding the weights, the write guard, and decoding photos whose frozen outputs are cached.
 
 One pass of one photo takes 13 CPU ms on one thread. A gradient on 4,096 examples is 4 passes of each, and 700 versions have 31 gradients. By that count, they cost **9 CPU s a version on each validator**, the limits 2, and the gate and its preparation 1 to 2.
 On 5 contended threads, gradients and limits took 1.7 times as much. Two validators thus need at least 22 CPU s a version before audits, against a goal of 15. Not tried: one validator for both gates and audits, an interval of a quarter of the version, and reusing the previous calibration, which is a quarter of a gradient.
