@@ -1,6 +1,5 @@
 """F1909: a turn whose steering record has no metric is scored in the Euclidean one."""
 
-from mirelay.tasks.training.recipe import RecipeSettings
 from tests.support.validator import audits as shared_audits
 
 chain = shared_audits.chain
@@ -12,6 +11,5 @@ async def test_honest_sgd_turn_is_paid_and_an_old_sum_is_not(chain):
     for delta in deltas:
         chain.append_delta(delta)
     auditor = await chain.start_auditor()
-    recipe = RecipeSettings(optimizer="task", learning_rate=0.01)
-    assert await chain.score_delta(auditor, shared_delta + chain.draw_delta(0.1), recipe) > 0
-    assert await chain.score_delta(auditor, sum(deltas[:6]), recipe) == 0
+    assert await chain.score_delta(auditor, shared_delta + chain.draw_delta(0.1)) > 0
+    assert await chain.score_delta(auditor, sum(deltas[:6])) == 0

@@ -14,7 +14,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from mirelay.client.transfers import describe_blob
 from mirelay.protocol import api, commands, events
 from mirelay.protocol.network import Role
-from mirelay.protocol.reasons import quote_text
+from mirelay.protocol.reasons import describe_reasons, quote_text
 from mirelay.protocol.records import Challenge
 from mirelay.protocol.signing import PROTOCOL_VERSION, SignedMessage
 from mirelay.protocol.subjects import compute_subject_hash
@@ -139,7 +139,8 @@ async def test_control_characters_in_user_text_stay_text(start_network):
     entries = await network.audit_ledger()
     assert list_events(entries, events.CreditsWithdrawn)[0].payout_reference == CONTROL_TEXT
     assert list_events(entries, events.ChallengeOpened)[0].challenge.evidence == CONTROL_TEXT
-    assert CONTROL_TEXT in (await network.client.get_turn(turn.turn_id)).settlement.explanation
+    deferral = (await network.client.get_turn(turn.turn_id)).deferral
+    assert CONTROL_TEXT in describe_reasons(deferral.reasons)
     for path in (network.directory / "ledger.jsonl", network.cluster.get_log_path(Role.REPLICA, 0)):
         assert not re.search(rb"[\x00-\x09\x0b-\x1f]", path.read_bytes())
 
