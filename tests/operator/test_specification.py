@@ -112,8 +112,8 @@ def test_turn_timeout_tolerates_a_pause_that_the_lease_tolerates(example_path, t
 def test_dry_run_estimates_a_day_and_writes_nothing(example_path, tmp_path):
     arguments = ("network", "init", example_path, "--dry-run", "-d", tmp_path / "network")
     estimate = run_mirelay_json(*arguments)["estimate"]
-    turn_count = estimate["turn_count"]  # The handoff of 1.1 s exceeds the interval of 0.5 s.
-    assert turn_count == pytest.approx(86_400 / 1.13, rel=0.02)
+    turn_count = estimate["turn_count"]  # The handoff of 0.7 s exceeds the interval of 0.5 s.
+    assert turn_count == pytest.approx(86_400 / 0.68, rel=0.02)
     assert estimate["reward_credits"] == 100 * turn_count
     bits_per_parameter = 32 * estimate["disk_bytes"] / turn_count / estimate["snapshot_bytes"]
     assert bits_per_parameter == pytest.approx(2.25 + 32 / 128, rel=0.1)  # With checkpoints.
