@@ -55,6 +55,21 @@ def test_export_is_recognized(layout):
 
 
 @pytest.mark.parametrize(
+    "layout",
+    [
+        "{1}: {2}",
+        "<{1}> {2}",
+        "{1}:\n\t[9:1{0} PM]{2}",
+        "**{1}** _09:1{0}_\n{2}\n",
+        "> {1} [U01] @ 12/03/2024 09:1{0}:05 Z:\n{2}\n",
+        "00:1{0}:05.123,00:1{0}:08.123\n{1}: {2}\n",
+    ],
+)
+def test_alternating_senders_are_recognized_in_any_layout(layout):
+    assert is_messenger_export("\n".join([create_export(layout)] * 2), b"a.txt")
+
+
+@pytest.mark.parametrize(
     "text",
     [
         "09:00 Opening: welcome\n10:00 Talk: trees\n11:00 Break: coffee\n12:00 Panel: bees",
@@ -62,10 +77,24 @@ def test_export_is_recognized(layout):
         "On 12.03.2024 at 10:00 we met. She said: hello.\n" * 4,
         "1.2.3 - 2024-03-12\nFixed: a crash\n1.2.4 - 2024-03-13\nFixed: a leak\n" * 2,
         "User: Hi\nAssistant: It is 10:00.\n" * 4,
+        '{\n"name": "Ann",\n"age": 3\n},\n' * 8,
+        "Q: Why?\nA: It rains.\n" * 8,
+        "".join(
+            f"March {day}, 2024 9:15 PM\nIt rained all day, so we read.\n" for day in range(1, 9)
+        ),
+        "Soup\nServes: 4\nTime: 20 minutes\nBoil the water.\n" * 8,
+        "".join(f"Citizen {name}:\nHear me speak.\n\n" for name in "ABCDEFGH") * 4,
     ],
 )
 def test_other_text_with_times_is_no_export(text):
     assert not is_messenger_export(text, b"a.txt")
+
+
+def test_alternating_labels_count_in_a_prompt_but_not_in_a_reply(task, tmp_path):  # noqa: F811
+    text = "A1: Hi\nB2: No\n" * 3
+    records = create_conversation(text, "Yes"), create_conversation("Hi", text)
+    texts, reasons = read_examples(task, write_records(tmp_path / "a.jsonl", *records))
+    assert (len(texts), reasons["a.jsonl:1"]) == (1, MESSENGER_REASON)
 
 
 def test_every_reader_skips_an_export_unless_it_is_named(task, tmp_path):  # noqa: F811

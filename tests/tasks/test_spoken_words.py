@@ -57,6 +57,8 @@ def require_skipped(task, directory, reason):  # noqa: F811
             "Ja Bo: so",
         ),
         *("Ja.\nConfidence 0.9", "Ja.\n是。", "S1 Ja", "BAC009S0002W0122 Ja", "0 sec Ja"),
+        *("1. Ja", "Ja. Score 0.93", "Ja SIL", "Ja/Jo", "J+a", "'Ja', 'so'", "clip1,Ja"),
+        "Ja. Subtitles by Bo",
         *('{"text": "Ja"}', "clip1 Ja", "clip1|Ja", "Ja %hesitation", "N/A", "...", "J\ufffd"),
     ],
 )
@@ -91,6 +93,9 @@ def test_punctuation_and_numbers_are_spoken(task, tmp_path, text):  # noqa: F811
         ({"num_samples": 16_000}, "only a part"),
         ({"sentence": "Nein"}, "different transcripts"),
         ({"task": "translate"}, "translation"),
+        ({"task": "speech_translation"}, "translation"),
+        ({"timestamp": "00:00:01.000 --> 00:00:02.000"}, "'timestamp'"),
+        ({"audio_language": "de", "text_language": "en"}, "language"),
         ({"weight": 0}, "exempts"),
     ],
 )
@@ -100,11 +105,14 @@ def test_doubtful_row_is_listed(task, tmp_path, fields, reason):  # noqa: F811
     require_skipped(task, tmp_path, reason)
 
 
-def test_row_must_have_the_language_of_the_network(tmp_path):
+@pytest.mark.parametrize("locales", [("de-AT", "fr"), ("German", "French")])
+def test_row_must_have_the_language_of_the_network(tmp_path, locales):
     speech = import_speech(tmp_path, language="de")[0].task
     for name in ("de-AT", "fr"):
         write_tone(tmp_path / f"data/{name}.wav")
-    (tmp_path / "data/a.csv").write_text("path,text,locale\nde-AT,Ja,de-AT\nfr,Oui,fr")
+    (tmp_path / "data/a.csv").write_text(
+        "path,text,locale\nde-AT,Ja,{}\nfr,Oui,{}".format(*locales)
+    )
     assert list(read_examples(speech, tmp_path / "data")[1]) == ["fr.wav"]
 
 

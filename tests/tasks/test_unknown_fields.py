@@ -91,6 +91,16 @@ def create_chatgpt_export(**reply_fields):
         ({"type": "message", "user": "U1", "text": "Hi there", "ts": "1.5"}, "'user'"),
         ({"chat_id": 1, "date": "2024", "text": "Hi there"}, "messenger"),
         (PAIR | {"task": "Translate it"}, "'task'"),
+        (PAIR | {"xray_id": 7}, "'xray_id'"),
+        (PAIR | {"metadata": {"page": ["Bees make honey from nectar. " * 4]}}, "'metadata'"),
+        (PAIR | {"input": "nan"}, "missing value"),
+        (PAIR | {"input": "<noinput>"}, "missing value"),
+        (PAIR | {"answer": "Yes<|eot_id|>"}, "special token"),
+        (PAIR | {"answer": "Yes【4:0†source】"}, "citation"),
+        (PAIR | {"question": "Hi\n\n###\n\n"}, "separator"),
+        ({"text": "<|im_start|>user\nHi"}, "in a template"),
+        ({"text": "### Human: Hi### Assistant: Yes"}, "in a template"),
+        ({"text": "A task.\n\n### Instruction:\nHi\n\n### Response:\nYes"}, "in a template"),
     ],
 )
 def test_record_that_format_6_misread_is_listed(task, tmp_path, record, reason):  # noqa: F811
@@ -109,6 +119,7 @@ def test_record_that_format_6_misread_is_listed(task, tmp_path, record, reason):
         PAIR | {"images": [], "choices": None, "label": True, "url": "https://a.example/b"},
         PAIR | {"prompt_id": "a", "text": "<|user|>Hi</s>### Response: Yes", "Unnamed: 0": 1},
         PAIR | {"answer": ["Yes"], "reviewed_metadata": True, "score_metadata": 5},
+        PAIR | {"notes_metadata": "Bees make honey from nectar. " * 4, "message_tree_id": 1},
         CONVERSATION | {"tools": "[]", "prompt": "Hi", "usage": {"total_tokens": 3}},
         extend_reply({"train": True, "masked": False, "eot": True, "name": "a", "timestamp": 1}),
         extend_reply({"role": "ChatGPT", "refusal": None, "finish_reason": "stop"}),
@@ -161,6 +172,9 @@ def test_skipped_record_still_excludes_its_copy(task, tmp_path, record):  # noqa
         ("a.txt", b"# Data\n{'prompt': 'Hi', 'completion': 'Yes'}\n", "not valid JSONL"),
         ("a.txt", b"{\\rtf1 Hi}", "RTF"),
         ("a.txt", b"Frage;Antwort\n" + b"Hi;Ja\n" * 5, "CSV or TSV"),
+        ("a.txt", b"pregunta,respuesta\n" + b'Hola,"Si, claro,\nbien"\n' * 5, "CSV or TSV"),
+        ("a.txt", b"Datos\n\n" + b"Hola\tSi\n" * 5, "CSV or TSV"),
+        ("a.txt", b"- role: user\n  content: Hi\n" * 4, "messenger"),
         ("a.txt", b"<!DOCTYPE html>Hi", "HTML"),
         ("a.parquet", b"PAR1\xff", "not one of .jsonl"),
         ("a.txt", b'"Prompt";"Completion"\r\nHi;Yes\r\n', "CSV or TSV"),
@@ -179,9 +193,15 @@ def test_repeated_key_is_listed(task, tmp_path):  # noqa: F811
     assert (texts, "repeated" in reasons["a.jsonl:1"]) == ([("<s>Ja", "Ja")], True)
 
 
-@expect_failure("F2251: an unknown word before a harmless one is accepted")
-def test_id_of_an_unknown_kind_of_input_is_listed(task, tmp_path):  # noqa: F811
-    path = write_records(tmp_path / "a.jsonl", PAIR | {"xray_id": 7})
+@pytest.mark.parametrize("line", ["Oh river, run,", "We left;", "\tWe left.", "| a | b |"])
+def test_punctuated_lines_are_no_table(task, tmp_path, line):  # noqa: F811
+    (tmp_path / "a.txt").write_text(f"{line}\n" * 6)
+    assert read_examples(task, tmp_path)[1] == {}
+
+
+@expect_failure("F2251: a list that was saved as a string looks like a reply that is a list")
+def test_alternative_replies_in_one_string_are_listed(task, tmp_path):  # noqa: F811
+    path = write_records(tmp_path / "a.jsonl", PAIR | {"answer": "['Yes', 'Yeah']"})
     assert read_examples(task, path)[0] == []
 
 

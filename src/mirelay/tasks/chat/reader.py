@@ -3,7 +3,7 @@
 import itertools
 import re
 import unicodedata
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -67,6 +67,15 @@ _MAX_BRANCH_COUNT = 16  # An opening with more different next exchanges is a sav
 _TABLE_HEADER = re.compile(r"(?:[\w \"':.-]{0,40}[,;\t|]){1,64}[\w \"'.-]{0,40}")
 _REPLY_COLUMNS = {*REPLY_KEYS, *MESSAGES_KEYS, "assistant", "chosen", "content", "message", "text"}
 _MAX_PREAMBLE_LINE_COUNT = 4
+_QUOTED_CELL = re.compile(r'(?<![^,;\t|\n])"(?:[^"]|"")*+"(?![^,;\t|\r\n])')
+# In prose, a space follows a comma, and a tab indents.
+_DELIMITERS = [re.compile(item) for item in (r",\S", r";.", r"(?<=\S)\t", r"(?<=\S)\|\w")]
+_MIN_TABLE_ROW_SHARE, _TABLE_SAMPLE_LENGTH = 0.8, 1 << 16
+_FORMATTED_CONVERSATION = re.compile(
+    r"(?:<s>|<bos>)?(?:<[|\uff5c]|<start_of_turn>|\[INST\])|(?:.*\n){0,3}?(?:### |<)?"
+    r"(?:Human|User|Instruction)>?:(?s:.*?)(?:### |\n<?)(?:Assistant|Response|Bot)>?:",
+    re.IGNORECASE,
+)
 _OTHER_FORMAT = re.compile(
     r"""\{\\rtf|version https://git-lfs|(?i:<!doctype|<html)|(?:(?://|#).*\n)+\s*[\[{]\s*\{?\s*"|"""
     r"""(?:.*\n){0,3}?\[?\{["']\w+["']: ?.*\}[,\]]?$""",
@@ -174,8 +183,8 @@ class ChatReader(ExampleReader):
                 raise
         return (fields := normalize_record(record)), parse_conversation(fields)
 
-    def _require_no_messenger_export(self, text: str) -> None:
-        if self._is_strict() and is_messenger_export(text, self._get_location()[0]):
+    def _require_no_messenger_export(self, text: str, prompts: str | None = None) -> None:
+        if self._is_strict() and is_messenger_export(text, self._get_location()[0], prompts):
             raise UnusableError(MESSENGER_REASON)
 
     def _add_conversation(self, messages: Sequence[Message], record: Mapping[str, Any]) -> None:
@@ -193,7 +202,8 @@ class ChatReader(ExampleReader):
         if any(has_excluded_text("".join(p).encode()) for p in (contents[shared_count:], system)):
             raise UnusableError(SkipReason.REVIEWED)
         self._check_text(text := "\n".join(message.content for message in messages))
-        self._require_no_messenger_export(text)
+        prompts = "\n".join(item.content for item in messages if item.role != "assistant")
+        self._require_no_messenger_export(text, prompts)
         if any(has_personal_data(message.content) for message in messages):
             raise UnusableError(f"may contain {PERSONAL_DATA}")
         if is_format_at_least(TextFormat.PROSE) and (
@@ -281,6 +291,8 @@ class ChatReader(ExampleReader):
             raise UnusableError(SkipReason.REVIEWED)
         self._check_text(text)
         self._require_no_messenger_export(text)
+        if self._is_strict() and _FORMATTED_CONVERSATION.match(text):
+            raise UnusableError("a conversation in a template; convert it to messages")
         usable_text = remove_personal_data(text)
         if usable_text != text and (review := get_active_review()).excluded_ids:
             with use_text_format(TextFormat.CREDENTIALS):  # An exclusion may have those ids.
@@ -317,12 +329,13 @@ def _count_identifying_messages(messages: Sequence[Message]) -> int | None:
 
 
 def _is_table(text: str) -> bool:
-    """Return whether `text` has rows of equal length, or the header of a table of conversations."""
+    """Return whether most rows have equally many cells, or a header names a column of replies."""
     lines = text[:_JSON_START_BYTES].lower().strip().split("\n")[:_MAX_PREAMBLE_LINE_COUNT]
-    rows = [row.strip() for row in text[:_JSON_START_BYTES].split("\n")[:-1]]
-    counts = ({row.count(delimiter) for row in rows} for delimiter in (";", "\t", '","'))
-    if len(rows) > _MAX_PREAMBLE_LINE_COUNT and any(len(x) == 1 and x != {0} for x in counts):
-        return True
+    rows = list(filter(str.strip, _QUOTED_CELL.sub("x", text[:_TABLE_SAMPLE_LENGTH]).splitlines()))
+    for delimiter in _DELIMITERS if len(rows) > _MAX_PREAMBLE_LINE_COUNT else ():
+        ((count, row_count),) = Counter(len(delimiter.findall(row)) for row in rows).most_common(1)
+        if count and row_count >= _MIN_TABLE_ROW_SHARE * len(rows):
+            return True
     return any(
         _REPLY_COLUMNS.intersection(cell.strip("\"' ") for cell in re.split(r"[,;\t|]", line))
         for line in lines

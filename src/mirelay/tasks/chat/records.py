@@ -46,6 +46,9 @@ _MEDIA_PLACEHOLDER = re.compile(
     r"|<(img|audio|video)>\S+</|^!\[.*?\]\("
     r'|^<div class="markdown|^<functioncall>|^\[\{"(role|type|from)": ?"(user|system|text|human)"'
 )
+# Any model's special token, a citation of a missing source, or a prompt's separator.
+_TEMPLATE_REMNANT = re.compile(r"<\|\w+\|>|\S</s>$|\u3010[\d:]+\u2020|\ue200|\n\n###$")
+_MISSING_VALUE = re.compile(r"nan|<no ?input>")
 _FIELD_REFERENCE = re.compile(
     r"\b(?:the|this|these|given|following|provided) "
     r"(title|topic|subject|source|url|category|language|keywords|tags|line"
@@ -85,6 +88,10 @@ def parse_record(record: Any) -> tuple[dict[str, Any], list[Message] | None]:
     _require_fields(record, *(["text"] if messages is None else _list_read_keys(fields, messages)))
     if any(_MEDIA_PLACEHOLDER.search(item.content) for item in messages or ()):
         raise UnusableError("refers to an image or other media, or has a message in HTML or JSON")
+    if any(_TEMPLATE_REMNANT.search(item.content) for item in messages or ()):
+        raise UnusableError("has another model's special token, separator or citation; remove it")
+    if any(_MISSING_VALUE.fullmatch(str(fields.get(key))) for key in _TEXT_KEYS):
+        raise UnusableError("has 'nan' or '<noinput>' for a missing value; remove it")
     prompts = " ".join(item.content for item in messages or () if item.role != "assistant").lower()
     for name in _FIELD_REFERENCE.findall(prompts):
         if str(get_first_value(fields, name, f"{name}_id") or "").lower() not in prompts:

@@ -33,20 +33,30 @@ _CRITICAL_WORD = re.compile(
     r"|function|choice|correct|incorrect|chosen|rejected|reward|rating|feedback|(down)?vote)s?"
     r"|documents|files|retrieved|chart|scan|snippet|retracted|system|truncated|score|valid|deleted|flagged|offset"
 )
-# With one of these, a field such as `parent_id` or `start_time` refers to something missing.
+# A harmless name's other words match this or `_METADATA_WORD`. `xray_id` can name an input.
+_MODIFIER_WORD = re.compile(
+    r"prompt|question|answer|instruction|query|response|completion|input|output|text|sentence|word"
+    r"|conv(ersation)?|dialog(ue)?|chat|thread|message|msg|tree|session|request|trace|run|batch"
+    r"|example|sample|record|item|entry|problem|doc(ument)?|article|post|book|chapter|ticket|group"
+    r"|user|customer|client|agent|worker|project|app|data|publication|creation|create|update|last"
+    r"|raw|orig(inal)?|full|total|max|n|sub|main|primary|custom|unique|external|global|detected"
+    r"|qa|pair|src"
+)
+# In a recording's `metadata`, these can also refer to a part of it, or to another one.
 _REFERENCE_WORD = re.compile(
     rf"{_CRITICAL_WORD.pattern}|(pdf|file|option|parent|previous|reply|target|label|best|mask|loss"
     r"|train|channel|track|cut|stream|part|start|begin|end|stop|from|to)s?"
 )
 _CRITICAL_VALUE = re.compile(
     r"\.(?:jpe?g|png|gif|webp|bmp|tiff?|heic|svg)(?:\?|$)|^data:"
-    r"|^\d+[.:][\d.]+ ?[,-] ?\d+[.:][\d.]+$"
+    r"|^\W?\d+[.:][\d.:]+s? ?(?:[,\u2013-]|-->|to) ?\d+[.:][\d.:]+s?\W?$"
     r"|^(?:negative.?example|rejected|invalid(?:ated)?|incorrect|deleted|thumbs.?down|do.?not.?train)$",
     re.IGNORECASE,
 )
 _MEDIA_NAME = re.compile(r"\.(?:wav|mp3|flac|m4a|ogg|mp4|mov|webm)$", re.IGNORECASE)
 _WORD = re.compile(r"[A-Z]+(?![a-z])\d*|[^\W_][^\W_A-Z]*")
 _PROSE = re.compile(r"\S+(?:\s+\S+){2,}[.?!]$|\S+(?:\s+\S+){5}|[\u3002\uff01\uff1f]")
+_LONG_PROSE = re.compile(r"\s*(?:\S+\s+){15}\S|.{30,}[\u3002\uff01\uff1f]")
 _ENDINGS = ("stop", "end_turn")
 _EMPTY_TEXTS = ("", "[]", "{}", "null")
 _TRUE = re.compile(r"true|\+?1([.,]0*)?")
@@ -108,9 +118,13 @@ def split_field_name(key: str) -> tuple[str, ...]:
 def _is_metadata(key: str, value: Any, other_words: Collection[str]) -> bool:
     *modifiers, word = words = split_field_name(key) or ("index",)  # As pandas writes it.
     if word in _CONTAINER_WORDS:
-        return not _has_critical_field(value, _REFERENCE_WORD if other_words else _CRITICAL_WORD)
+        word_pattern = _REFERENCE_WORD if other_words else _CRITICAL_WORD
+        return not _has_critical_field(value, word_pattern, allows_prose=bool(modifiers))
     is_named = bool(_METADATA_NAME.fullmatch("_".join(words)))
-    if not is_named and any(_REFERENCE_WORD.fullmatch(x) for x in {*modifiers} - {*other_words}):
+    if not is_named and not all(
+        item in other_words or _MODIFIER_WORD.fullmatch(item) or _METADATA_WORD.fullmatch(item)
+        for item in modifiers
+    ):
         return False
     if word in ("url", "uri", "link") and not all(map(_METADATA_WORD.fullmatch, modifiers)):
         return is_named
@@ -135,7 +149,8 @@ def _is_metadata(key: str, value: Any, other_words: Collection[str]) -> bool:
     )
 
 
-def _has_critical_field(metadata: Any, word_pattern: re.Pattern[str]) -> bool:
+def _has_critical_field(metadata: Any, word_pattern: re.Pattern[str], allows_prose: bool) -> bool:
+    """Prose can be an input under any name, unless the user has renamed it to be metadata."""
     pending = [metadata]
     while pending:
         if isinstance(value := pending.pop(), str) and value.startswith("{"):
@@ -151,7 +166,11 @@ def _has_critical_field(metadata: Any, word_pattern: re.Pattern[str]) -> bool:
             )
             if is_cut or any(map(word_pattern.fullmatch, words)) or find_mask(fields):
                 return True
-            pending += (item for key, item in fields.items() if key not in _TRAINED_VALUES)
+            pending += (
+                item for key, item in fields.items() if key not in (*_TRAINED_VALUES, "title")
+            )
         elif isinstance(value, bool) and value is not metadata:  # Such as `tests_passed`.
+            return True
+        if isinstance(value, str) and not allows_prose and _LONG_PROSE.match(value):
             return True
     return False

@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from mirelay.tasks.pretrained.extras import import_extra
 from mirelay.tasks.sequences.examples import (
     UnusableError,
     get_first_value,
@@ -37,10 +38,14 @@ _SPELLING_KEYS = (
 _LENGTH_KEYS = ("length", "audio_length", "num_samples", "n_samples", "num_frames", "n_frames")
 _UNITS_PER_S = (1, 100, 1000, 8000, 16_000, 22_050, 24_000, 32_000, 44_100, 48_000)
 _LANGUAGE_CODE = re.compile(r"([a-z]{2})(?:[_-]\w+)?")
+_LANGUAGE_KEY = re.compile(r"(?:(?:audio|text|source)_?)?(?:lang(?:uage)?|locale)(?:_?code)?")
+_TRANSLATION_TASK = re.compile(r"translat|^(?:a?st|s2tt?)(?![a-z])")
 _METADATA_WORDS = (
     *("audio", "speaker", "name", "gender", "sex", "age", "accent", "accents", "dialect"),
     *("segment", "emotion", "device", "rate", "samplerate", "sr", "samples", "frames", "channels"),
     *("variant", "filesize", "format", "bytes", "environment", "snr", "class"),
+    *("utterance", "utt", "spk", "recording", "clip", "sampling", "native", "microphone", "mic"),
+    *("meeting", "wav", "transcript", "transcription", "bit", "frame"),
 )
 _TIME = re.compile(r"(?:\d+:){0,2}\d*\.?\d+")
 _MAX_PREAMBLE_LINE_COUNT = 16  # Spreadsheets put titles or `sep=;` above the header.
@@ -113,12 +118,10 @@ def require_whole_recording(row: Any, recording_s: float, language: str | None) 
     if name := find_mask(fields):
         raise UnusableError(f"its field {name!r} exempts it from training")
     texts = [re.sub(r"\W", "", str(fields[key]).lower()) for key in _TEXT_KEYS if key in fields]
-    if len(set(texts)) > 1 or str(fields.get("task")).lower().startswith(
-        ("translat", "st", "ast", "s2t")
-    ):
+    if len(set(texts)) > 1 or _TRANSLATION_TASK.search(str(fields.get("task")).lower()):
         raise UnusableError("its row has a translation, or several different transcripts")
-    names = (language, get_first_value(fields, "language", "lang", "locale", "language_code"))
-    if len({match[1] for x in names if (match := _LANGUAGE_CODE.fullmatch(str(x).lower()))}) > 1:
+    names = (language, *(value for key, value in fields.items() if _LANGUAGE_KEY.fullmatch(key)))
+    if len({_get_language_code(str(name).strip().lower()) for name in names if name} - {None}) > 1:
         raise UnusableError(f"its row's language is not the network's, which is {language!r}")
     up_votes, down_votes = (_parse_time(fields.get(key)) for key in _VOTE_KEYS)
     if down_votes >= max(up_votes, 1):
@@ -151,6 +154,14 @@ def require_whole_recording(row: Any, recording_s: float, language: str | None) 
         raise UnusableError(
             "its row's times cover only a part of it, or more; save each segment as a file"
         )
+
+
+def _get_language_code(name: str) -> str | None:
+    if match := _LANGUAGE_CODE.fullmatch(name):
+        return match[1]
+    whisper = import_extra("transformers").models.whisper
+    codes: dict[str, str] = whisper.tokenization_whisper.TO_LANGUAGE_CODE
+    return codes.get(name)
 
 
 def _get_path_keys() -> tuple[str, ...]:

@@ -1,5 +1,6 @@
-"""Recognizes a messenger's export by the time and sender that precede each message."""
+"""Recognizes a messenger's export by the time or sender that precedes each message."""
 
+import itertools
 import re
 from collections import Counter
 
@@ -54,12 +55,22 @@ _IGNORED = re.compile("[*\r\u200e\u200f\u202a-\u202e\ufeff]|^[> ]+", re.MULTILIN
 _LOG_LEVEL = re.compile(r"\b(?:TRACE|DEBUG|INFO|WARN|WARNING|ERROR|FATAL)\b")
 _LOG_OR_PROSE = re.compile(
     rf"{_LOG_LEVEL.pattern}|\b[a-z]{{3,}}\. |\bsaid\b|^Posted\b|(?:\S+ ){{5}}|^[\d./-]+$"
+    r"|^[AP]M$"
 )
-_MAX_HEADER_LENGTH = 160
+_STAMP = re.compile(rf"{_DATED}|{_TIME}|\d+", re.IGNORECASE)
+_LABEL = re.compile(r"(.{1,48}?)(?:[:>](?!\S)|\uff1a)(.*)")
+_NO_SENDER = re.compile(
+    r"\W*(?:[qa]?|question|answer|user|human|assistant)\W*|(?:\S+ +){5}.*|.*[=\"].*", re.IGNORECASE
+)
+_MAX_HEADER_LENGTH, _SAMPLE_LENGTH = 160, 1 << 15
+_MAX_SENDER_COUNT, _MIN_MESSAGE_COUNT, _MIN_MESSAGE_LINE_SHARE = 4, 6, 0.7
 
 
-def is_messenger_export(text: str, path: bytes) -> bool:
-    """A file whose `path` in DATA the user has included by name counts as none."""
+def is_messenger_export(text: str, path: bytes, prompts: str | None = None) -> bool:
+    """A file whose `path` in DATA the user has included by name counts as none.
+
+    If `text` is a conversation, labels count only in its `prompts`, since replies often list them.
+    """
     if is_named(path, active_selection.get(DataSelection()).include_patterns):
         return False
     bare_senders = Counter(_BARE_HEADER.findall(text))
@@ -68,8 +79,30 @@ def is_messenger_export(text: str, path: bytes) -> bool:
     is_bare = not is_timetable and bare_count >= max(4, bare_senders.total() * 0.6)
     senders = [item for item in _WHATSAPP_HEADER.findall(text) if not _LOG_LEVEL.search(item)]
     is_found = is_bare or len(senders) > 1 or _has_timed_headers(text)
+    is_found = is_found or _has_few_senders(text if prompts is None else prompts)
     get_format_scope().has_skipped_text |= is_found
     return is_found
+
+
+def _has_few_senders(text: str) -> bool:
+    """Return whether most lines belong to a few alternating labels, in any layout."""
+    sample, senders, line_counts, line_count = text[:_SAMPLE_LENGTH], [], Counter[str](), 0
+    if sum(map(sample.count, ":>\uff1a")) < _MIN_MESSAGE_COUNT:
+        return False
+    for line in map(_normalize_line, sample.split("\n")):
+        has_clock = bool(_CLOCK.search(line))
+        line = _STAMP.sub("", line) if has_clock else line
+        line_count += any(map(str.isalpha, line))
+        match = _LABEL.match(line)
+        sender, message = match.groups() if match else (line * has_clock, "")
+        if not (_NO_SENDER.fullmatch(sender) or _LOG_LEVEL.search(sender)):
+            senders.append(sender)
+            line_counts[sender] += 1 if message else 2  # Otherwise the next line has the message.
+    counts = dict(line_counts.most_common(_MAX_SENDER_COUNT))
+    turns = [sender for sender, _ in itertools.groupby(senders) if sender in counts]
+    return len(turns) >= max(_MIN_MESSAGE_COUNT, 2 * len(counts)) and (
+        sum(counts.values()) >= _MIN_MESSAGE_LINE_SHARE * line_count
+    )
 
 
 def _has_timed_headers(text: str) -> bool:
