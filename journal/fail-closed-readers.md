@@ -25,7 +25,7 @@ The strict step converts a record before the parser of format 6 reads it, so tha
 
 Three layouts of a time and a sender cover the samples in the tests, which are model-written from the formats of WhatsApp, Telegram, Signal, Discord, Slack, iMessage, LINE, KakaoTalk, QQ and IRC.
 Without a date, senders must recur, which separates a schedule. Of 3,165 documentation files (31 MB, 2.1 s), 4 were skipped: subtitles, a log and two changelogs.
-The first version normalized every line, and took 7.5 s. Most exports without times are not recognized.
+The first version normalized every line, and took 7.5 s.
 
 ## Audio
 
@@ -54,8 +54,7 @@ The table's column for zeros is for a steady signal.
 
 Its 645 cases of its own found further triggers in the first version: media named by a value (`url: cat.jpg`), verdicts nested in `metadata`, any word before `_at` or `_count`, a `title` that the prompt refers to,
 messages in reverse order, repeated JSON keys, interrupted replies in ChatGPT's export, WhatsApp's times in further locales, note lines in transcripts, and hum. Those are now skipped.
-A third, unseen batch then still had 29 misreads among 110 cases, against 103 in 0.5.0, and 6 refusals among 68 ordinary ones. Its kinds were fixed too, but the rules for a name's first words, for transcripts and for messengers remain lists, so a further batch will find more (F2251).
-Still used are a wrong or partial transcript, loud noise or a tone, a wrong sample rate, a language given by name, a table with unknown column names in a `.txt` file, and three layouts of meeting or team chats.
+A third, unseen batch then still had 29 misreads among 110 cases, against 103 in 0.5.0, and 6 refusals among 68 ordinary ones. Its kinds were fixed too. [A fourth batch](independent-reader-and-payout-test.md#a-fourth-batch) had 17 misreads among 90, and led to structural rules. Those for transcripts remain lists, so a further batch will find more (F2251).
 
 ## Templates
 

@@ -18,10 +18,10 @@ Batches 1 and 2 ran on the first version, and batch 3 after their fixes. Only ba
 | 3, speech | 49 | 44 | 10 | 2 | 41 | 2 | 0 |
 | All | 554 | 451 | 169 | 24 | 269 | 42 | 19 |
 
-**The test did not find the readers free of silent misreads.** The last version was fitted to all three batches, and met no new one. So the estimate for unseen triggers is batch 3's first result, 29 of 110.
+**The test did not find the readers free of silent misreads.** 62e73960 was fitted to all three batches, and then met [a fourth](#a-fourth-batch).
 The triggers were chosen to be hard, and say nothing about their frequency in real data. Unknown field names fail closed. Names that look harmless, `metadata`, transcripts and messengers' layouts still depend on lists of patterns.
 
-| Still misread | Cases |
+| Misread at 62e73960 | Cases |
 |---|---|
 | Private chats | Steam, Google Meet, slackdump and Mattermost |
 | Records trained as plain text | A table with the header `pregunta,respuesta` and YAML in `.txt` files; ChatML in `text` |
@@ -37,6 +37,34 @@ In chat, the random words resembled recovery phrases, which both versions skip.
 
 **Compatibility.** 0.5.0 created a secret dataset with batch 1, took a turn on those files, and excluded 41 items for each task, by pattern and in the review. The new code accepted both secret datasets, and refused them without one file.
 No excluded item was used, and no used item became unused, also after the files were replaced by repaired copies. After a transcript is corrected, `check` counts the recording as used, but the review does not mark it, as in 0.5.0.
+
+### A fourth batch
+
+Another model wrote it from memory, favouring common formats, after reading the manual, this entry and parts of the earlier batches, but not the code. It then changed the readers, so only the first result is independent.
+
+| Batch | Triggers | Misread by 0.5.0 | First result | Final | Ordinary | Lost, first result | Final |
+|---|---|---|---|---|---|---|---|
+| 4, chat | 55 | 46 | 14 | 1 | 24 | 1 | 0 |
+| 4, speech | 35 | 25 | 3 | 0 | 17 | 0 | 0 |
+| 1 to 3, from 62e73960 | 554 | 451 | 24 | 5 | 269 | 19 | 20 |
+
+**The estimate for unseen triggers is 17 of 90.** The final version has met no new batch.
+
+| Rule | Cases that it fixed |
+|---|---|
+| 70% of the lines belong to at most 4 labels that alternate. It ignores a conversation's replies, which often list labels. | 7: IRC and Messages without times, Steam, Meet, slackdump, Mattermost, YAML |
+| 80% of the rows have equally many delimiters outside quotes | 2 tables |
+| Each word of a harmless field's name is on an allow-list | `coco_id`, and F2251's earlier `xray_id` |
+| `metadata` has no text of over 15 words | 2 with passages |
+| Plain text does not start like a chat template | 4: ChatML, Llama 3, Guanaco, Alpaca |
+| Every language field is compared, also by Whisper's names | 3 rows |
+| More patterns, since no structural rule was found | 5 remnants in messages, 9 transcripts, 2 rows |
+
+The rule for labels loses a play with two speakers, which looks like a pasted chat. Of 1,983 documentation files (21 MB, 0.6 s) and 2,482 conversations of Schema-Guided Dialogue it skips none.
+Its first version took a changelog's HTML attributes for senders. The rule for tables newly skips 4 of those files, all tables of Unicode data.
+It could not replace the grammar of dates, which also finds one sender, a large group, and a few messages in a long text. So the source grew by 85 lines.
+
+Still misread are a list of replies that was saved as one string, one letter for a sentence, a cut streamed WAV, loud noise, a tone, and a wrong sample rate.
 
 ## Payouts
 
