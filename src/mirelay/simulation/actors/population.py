@@ -22,12 +22,13 @@ from mirelay.simulation.performance.shaping import AccessLink
 from mirelay.simulation.scenario import CHALLENGER_BEHAVIORS, HONEST, SLOW_LINK, VANISH
 
 _ACTOR_MODULE = f"{__package__}.process"
+_CHEATER_COST_RATIO = 3  # Of its turn to an honest one. A strategy may train more than once.
 
 
 class Population:
-    """One process for each honest contributor, one for each vanishing member, one for cheaters.
+    """One process for each honest contributor, one for each vanishing member, a few for cheaters.
 
-    The cheaters share a process because each takes one turn, and importing torch costs more CPU
+    The cheaters share processes because each takes one turn, and importing torch costs more CPU
     time than a turn does. For the same reason, the contributors of a real dataset share a pool.
     """
 
@@ -65,8 +66,16 @@ class Population:
             else:
                 self._start_honest_node(self._testbed, *honest_plans)
         self._vanishing_plans = [plan for plan in plans if plan.behavior == VANISH]
-        if cheater_plans := [plan for plan in plans if plan.behavior not in (HONEST, VANISH)]:
-            self._start_actor("cheaters", cheater_plans)
+        cheater_plans = [plan for plan in plans if plan.behavior not in (HONEST, VANISH)]
+        for index in range(count := min(self._count_cheater_processes(), len(cheater_plans))):
+            name = f"cheaters-{index}" if index else "cheaters"
+            self._start_actor(name, cheater_plans[index::count])
+
+    def _count_cheater_processes(self) -> int:
+        """With one, the cheaters of a fast chain on real data fall behind, and get no turns."""
+        population = self._scenario.population
+        share = _CHEATER_COST_RATIO * population.cheater_fraction if self._scenario.dataset else 0
+        return max(round(share * population.honest_count), 1)
 
     def release_vanishing_holders(self, head_version: int) -> None:
         while self._vanishing_plans and self._vanishing_plans[0].release_version <= head_version:
