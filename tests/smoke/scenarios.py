@@ -110,7 +110,7 @@ def _shrink_split_scenario(table, path, overrides):
         data_path = datasets.write_split_dataset(task_name, path.with_name("data"))
     else:
         data_path = datasets.write_photo_dataset()
-        table["dataset"] |= _DATASET_OVERRIDES
+        table["dataset"] |= _DATASET_OVERRIDES | {"secret_example_count": 1024}
     path.write_text(tomli_w.dumps(merge_tables(merge_tables(table, _OVERRIDES), overrides)))
     return [path, "--data", data_path, "--checkpoint", directory]
 
