@@ -59,3 +59,17 @@ The first three ran at the same time. The product and the tests also changed in 
 
 What remains is flat. The largest tests are the simulation with a killed leader (57 s), the one with every kind
 of fault (52 s), and 128 seeds of the deterministic simulator (39 s). No test was deleted.
+
+## Two targets
+
+By release 0.5.0, `make test` took 42 minutes on two cores. One run of its 6,596 tests had 6,700 s of test time, half of it in `end_to_end` and `contributor`.
+
+| A function is slow above a mean of, s | 0.5 | 1 | 2 | 3 | 5 |
+|---|---|---|---|---|---|
+| Slow functions | 814 | 668 | 523 | 444 | 277 |
+| Tests that remain; their seconds | 4,502; 208 | 4,924; 380 | 5,778; 700 | 5,912; 978 | 6,214; 1,832 |
+
+Those counts also call a function slow whose cases sum to four times the limit. The limit is 2.5 s. A module is slow as a whole if 60% of its functions are, because otherwise a fast test would pay for their shared fixture.
+The other 6,216 tests then took **7.6 minutes** on two cores of a busy machine, and the 830 slow ones 7.6 minutes with 14 workers. No test was deleted for this.
+
+Test modules had about 220 imports from each other. A script moved each imported name, with the definitions that it uses, to `tests/support`. One fixture lost its import on the way, which `pytest --setup-plan` showed without running a test.
