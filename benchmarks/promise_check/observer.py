@@ -10,6 +10,7 @@ from collections.abc import AsyncIterator, Callable, Iterable
 from benchmarks.promise_check import actors, members
 from benchmarks.promise_check.ledger_checker import Json
 from benchmarks.promise_check.network import CONTRIBUTORS, Network
+from benchmarks.promise_check.payouts import compute_expected_payments
 from benchmarks.promise_check.phases import Phase
 from benchmarks.promise_check.recorder import Client, Recorder, compute_weights_hash, open_recorder
 from benchmarks.promise_check.server import ObserverServer
@@ -63,7 +64,7 @@ class Observer:
                 await server.run_phase("reboot")
                 await asyncio.gather(self._wait_for_every_contributor(), self.check_export())
                 await self._archive_and_back_up()
-            lost_totals = await self.check_payouts(Counter())
+            lost_entries = await self.check_payouts([])
             server.is_archive_online = False
             await self.collect_and_stop()
             path = self.network.directory / "history-2.jsonl"
@@ -76,7 +77,7 @@ class Observer:
                     await asyncio.gather(self._wait_for_every_contributor(), self.check_export())
                     await server.run_phase("withdraw")
                 await self._close_network()
-                await self.check_payouts(lost_totals)
+                await self.check_payouts(lost_entries)
                 await self.collect_and_stop()
 
     async def run_server_faults(self, fault_seconds: float) -> None:
@@ -269,19 +270,16 @@ class Observer:
         if not exit_code and (payments := json.loads(output)["payments"]):
             self._batches.append(payments)
 
-    async def check_payouts(self, lost_totals: Counter[str]) -> Counter[str]:
-        """Return the withdrawn totals. `lost_totals` are those of the history before a restore."""
+    async def check_payouts(self, lost_entries: list[Json]) -> list[Json]:
+        """Return the ledger. `lost_entries` are that of the history before a restore."""
         await self.export_payouts(check=True)
-        paid, withdrawn, start = Counter(), Counter(), 0
-        while page := await self.client.fetch_json(f"/v1/withdrawals?start={start}"):
-            start += len(page)
-            for item in page:
-                withdrawn[item["account_id"]] += item["amount"]
+        paid, entries = Counter(), await _fetch_ledger(self.client)
         for item in (item for batch in self._batches for item in batch):
             paid[item["account_id"]] += item["amount"]
-        is_equal = bool(paid) and paid == withdrawn | lost_totals
-        self.recorder.record_assertion("each credit is paid out once", is_equal, (paid, withdrawn))
-        return withdrawn
+        expected = compute_expected_payments(entries, lost_entries)
+        is_equal = bool(paid) and paid == expected
+        self.recorder.record_assertion("each credit is paid out once", is_equal, (paid, expected))
+        return entries
 
     async def check_export(self) -> None:
         head, path = await self.client.fetch_json("/v1/head"), self.network.directory / "export"
@@ -332,13 +330,7 @@ class Observer:
             *(self.download_versions(index, versions) for index in self.recorder.replica_ids)
         )
         for replica_id in self.recorder.replica_ids:
-            client, entries = Client(self.recorder), []
-            while True:
-                path = f"/v1/ledger?start={len(entries) + 1}"
-                reply = await client.send_with_retries(path, replica_id=replica_id)
-                entries += reply["body"]
-                if len(entries) >= reply["index"]:
-                    break
+            entries = await _fetch_ledger(Client(self.recorder), replica_id=replica_id)
             self.recorder.write_record("ledger", replica_id=replica_id, entries=entries)
         await self._server.run_phase("stop")
 
@@ -355,3 +347,12 @@ class Observer:
         await self.download_versions(0, range(self._archived_count, head["version"] + 1))
         await self.network.run_command("network", "accept-restore")
         await self._server.run_phase("accept_restore")
+
+
+async def _fetch_ledger(client: Client, **options: int) -> list[Json]:
+    entries: list[Json] = []
+    while True:
+        reply = await client.send_with_retries(f"/v1/ledger?start={len(entries) + 1}", **options)
+        entries += reply["body"]
+        if len(entries) >= reply["index"]:
+            return entries
