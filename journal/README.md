@@ -158,6 +158,7 @@ list the open ones. [Fault schedules](fault-schedules.md) describes what the sim
 
 ## Tests and measurements
 
+- [Long chains with the combined design](long-chains-of-rules-6.md): quality, refusals and pay by block, offline and on real processes.
 - [Review of the redesign](redesign-review.md): which checks became weaker, three lost guarantees, and the safety of the new paths.
 - [An independent test of readers and payouts](independent-reader-and-payout-test.md): model-written files, and random payout histories.
 - [The history checker](history-checker.md): the promises, checked from what clients saw.

@@ -152,7 +152,14 @@ def _list_mutations(records: list[Json]) -> list[tuple[str, Json, Json]]:
         ("receipt lookups", *alter_body("/v1/requests/", ledger_index=1, refusal=None)),
         ("a void costs nothing", find_last(outcome="voided"), {"forfeited": 1}),
         ("another validator confirms", confirmation, support["suspicion"]),
-        ("no forfeit rests on one test", confirmation, {"finding": None}),
+        ("no forfeit rests on one test", rejection, {"outcome": "overturned"}),
+        ("only confirmed evidence cancels a reward", confirmation, {"finding": None}),
+        ("2: the scale is signed", version, {"scale_percent": 1}),
+        (
+            "quality: a harmful turn earns nothing",
+            find_last(kind="label"),
+            {"turn_id": lowest_payment["turn_id"], "behavior": "harm"},
+        ),
         (
             "no honest turn loses a credit",
             find_last(type="turn_assigned", turn_id=rejection["turn_id"]),

@@ -9,7 +9,8 @@ def compute_expected_payments(entries: list[Json], lost_entries: list[Json]) -> 
     """`lost_entries` are the ledger before a restore, whose withdrawals were all paid.
 
     The operator bears a paid reward that the restore has lost or lowered. In this workload, only
-    accounts without a voucher of their own withdraw enough to reach their rewards.
+    accounts without a voucher of their own withdraw enough to reach their rewards, and they
+    have no other income.
     """
     events, lost_events = (
         [event for entry in items for event in entry["events"]] for items in (entries, lost_entries)

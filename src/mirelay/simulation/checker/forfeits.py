@@ -47,7 +47,9 @@ def _can_forfeit(ledger: LedgerView, confirmation: Event) -> bool:
     is_retired = any(ledger.get_entry(item.index)["rules_version"] < 6 for item in assignments)
     rotations = ledger.get_events("secret_rotated")
     is_retired |= any(
-        start.index < item.index < confirmation.index for start in assignments for item in rotations
+        start.position < item.position < confirmation.position
+        for start in assignments
+        for item in rotations
     )
     return not is_retired and not any(
         event["challenge"].get("evidence")
