@@ -84,6 +84,34 @@ An earlier run, with seed 100 at 00b7da27, found two faults:
 - **59 of 82 cheaters never had a turn,** and none after version 240. Their one process fell behind, and each waiting account slowed it further. The report listed them, but the exit code did not.
   Their number of processes is now 3 times `cheater_fraction` times `honest_count`.
 
+## Against 0.5.0, with home links
+
+Alternating runs of cf149dd0 and cec9cd15 on an otherwise idle virtual machine with 32 cores, each commit with its own version 0 and its default pace. They trained DINOv2-small's top three blocks at 112 pixels on CIFAR-10 with seed 7, for 150 s.
+There were five replicas in three sites, two validators, 16 contributors' processes of two threads with turns of 10 s, links of 100 and 20 Mbit/s, 2,000 waiting clients and 1,024 secret photos. The host delayed the second new run.
+
+| Each run | 0.5.0 | Now |
+|---|---|---|
+| **Honest people paid an hour** | 651; 500; 561 | 934; 646; 855 |
+| Honest turns refused | 5 of 40; 4 of 36; 5 of 36 | 0 of 48; 0 of 37; 0 of 48 |
+| Accepted and unpaid | 3; 7; 2 | 6; 7; 8 |
+| Test loss | 0.561; 0.588; 0.585 | 0.495; 0.573; 0.493 |
+| Credits of all cheaters | 0; 0; 0 | **17; 14; 20** |
+| Validators' CPU s a version | 47; 48; 49 | 38; 47; 44 |
+| Gap: mean, s | 4.92; 5.62; 6.01 | 3.11; 3.89; 3.24 |
+| Median | 4.25; 4.21; 4.56 | 2.45; 2.68; 2.65 |
+| Longest | 16; 17; 16 | **25; 35; 21** |
+| Mean of its parts: behind failed submissions | In the next three | 0.10; 0; 0.11 |
+| Follow | 0.75; 0.65; 0.60 | 0.87; 0.43; 0.45 |
+| Steps | 0.84; 0.90; 1.00 | 0.86; 1.82; 0.97 |
+| Encoding | 0.73; 1.45; 1.78 | 0.29; 0.31; 0.68 |
+| Upload | 0.81; 0.89; 0.87 | 0.24; 0.25; 0.25 |
+| Commit | 0.19; 0.26; 0.26 | 0.29; 0.29; 0.28 |
+| Gate | 1.26; 1.49; 1.48 | 0.47; 0.64; 0.48 |
+
+**The median rate is 1.5 times that of 0.5.0, and the goal is 3.** The planned interval was 1.1 s, so admission was not the limit. The steps are now the largest part, and did not shrink, although the slot's benchmark did.
+They include every step that a member runs on its final parent, so members that are not ready are one suspect. The other is the CPU: validators used about 12 of the 32 cores. Neither was isolated.
+The upload now ends when its last bytes are sent, which moves some of its time to the commit.
+
 ## The promise check
 
 One full run of `benchmarks.promise_check` with seed 102, at c2b246b5. **Its first result was a violation** of "each credit is paid out once": after the restore, three accounts were paid 1 or 2 credits more than either history's withdrawals.
