@@ -19,7 +19,8 @@ from tests.tasks.photo_files import write_photos
 PHOTO_SCENARIO = "scenarios/real/classification.toml"
 TEXT_SCENARIO = "scenarios/real/text.toml"
 SERVING_PORT = 20900  # The benchmark also uses the next one. Both are below the ephemeral range.
-covered_names = set()  # A file `test_NAME.py` covers the benchmark NAME too.
+# A file `test_NAME.py` covers the benchmark NAME too.
+covered_names = {"gate", "slot"}  # By test_handoff_parts.py.
 
 
 def cover_benchmarks(*names):
