@@ -22,6 +22,7 @@ def specification(tmp_path, monkeypatch):
             raise KeyboardInterrupt
 
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    monkeypatch.setenv("MIRELAY_PRECISION", "float32")  # Otherwise a timing selects it in each run.
     monkeypatch.setattr(creation, "check_new_process", lambda *_: None)  # It takes seconds.
     specification = write_regression_specification(tmp_path)
     with pytest.raises(KeyboardInterrupt):
