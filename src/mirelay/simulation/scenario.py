@@ -71,9 +71,10 @@ PROTOCOL_BEHAVIORS = (
 )
 
 # What `machines` can list besides numbered replicas, validators and honest contributors.
-SCRIPTED_SHARE = "scripted"
 REFERENCE_SHARE = "reference"
-LIGHT_SHARE = "light"  # The machines that list it divide the light clients evenly.
+# The machines that list one of these divide its accounts evenly.
+SCRIPTED_SHARE = "scripted"
+LIGHT_SHARE = "light"
 
 CLASS_TASK_NAME = "photo-classes"
 
@@ -228,8 +229,11 @@ class Scenario(Message, frozen=True, kw_only=True):
         precision = {} if self.precision == AUTOMATIC else {PRECISION_VARIABLE: self.precision}
         return {**create_thread_environment(self.thread_count), **PASSIVE_WAIT, **precision}
 
+    def list_machines(self, share: str) -> list[str]:
+        return [name for name, shares in self.machines.items() if share in shares]
+
     def find_machine(self, share: str) -> str | None:
-        return next((name for name, shares in self.machines.items() if share in shares), None)
+        return next(iter(self.list_machines(share)), None)
 
     def _check_dataset(self) -> None:
         if self.task.pretrained_model and not (
@@ -264,7 +268,7 @@ class Scenario(Message, frozen=True, kw_only=True):
         for share in shares:
             if share not in known_shares:
                 raise ValueError(f"machines has {share!r}, expected one of {known_shares}")
-            if shares.count(share) > 1 and share != LIGHT_SHARE:
+            if shares.count(share) > 1 and share not in (SCRIPTED_SHARE, LIGHT_SHARE):
                 raise ValueError(f"machines has {share!r} more than once")
 
     def get_stall_timeout_s(self) -> float:

@@ -19,7 +19,13 @@ from mirelay.simulation.history import DownloadCounted, HistoryWriter
 from mirelay.simulation.light_clients.process_limits import prepare_for_many_connections
 from mirelay.simulation.performance.hardware import draw_link
 from mirelay.simulation.performance.shaping import AccessLink
-from mirelay.simulation.scenario import CHALLENGER_BEHAVIORS, HONEST, SLOW_LINK, VANISH
+from mirelay.simulation.scenario import (
+    CHALLENGER_BEHAVIORS,
+    HONEST,
+    SCRIPTED_SHARE,
+    SLOW_LINK,
+    VANISH,
+)
 
 _ACTOR_MODULE = f"{__package__}.process"
 _CHEATER_COST_RATIO = 3  # Of its turn to an honest one. A strategy may train more than once.
@@ -75,7 +81,8 @@ class Population:
         """With one, the cheaters of a fast chain on real data fall behind, and get no turns."""
         population = self._scenario.population
         share = _CHEATER_COST_RATIO * population.cheater_fraction if self._scenario.dataset else 0
-        return max(round(share * population.honest_count), 1)
+        machine_count = len(self._scenario.list_machines(SCRIPTED_SHARE)) or 1
+        return max(round(share * population.honest_count / machine_count), 1)
 
     def release_vanishing_holders(self, head_version: int) -> None:
         while self._vanishing_plans and self._vanishing_plans[0].release_version <= head_version:

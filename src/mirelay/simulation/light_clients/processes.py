@@ -25,9 +25,7 @@ def start_light_clients(
     Readers have their own processes, so that other clients' handshakes do not delay them.
     """
     scenario, settings = cluster.scenario, cluster.scenario.light_clients
-    names: list[str | None] = [
-        name for name, shares in scenario.machines.items() if LIGHT_SHARE in shares
-    ] or [None]
+    names: list[str | None] = [*scenario.list_machines(LIGHT_SHARE)] or [None]
     if settings is None or machine_name not in names:
         return []
     waiting_count = min(

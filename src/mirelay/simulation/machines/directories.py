@@ -17,7 +17,7 @@ from mirelay.simulation.machines.plan import (
 )
 from mirelay.simulation.machines.stages import Stage
 from mirelay.simulation.preparation import PreparedNetwork
-from mirelay.simulation.scenario import LIGHT_SHARE, REFERENCE_SHARE
+from mirelay.simulation.scenario import LIGHT_SHARE, REFERENCE_SHARE, Scenario
 
 
 def write_machine_directories(
@@ -32,11 +32,12 @@ def write_machine_directories(
     """
     save_clock_offset(directory)
     operator = Operator.load(network.layout.directory)
+    accounts_by_machine = _distribute_accounts(description.scenario, accounts)
     for name, shares in description.scenario.machines.items():
         plan = MachinePlan(
             name=name,
             description=description,
-            accounts=tuple(account for account in accounts if account.share in shares),
+            accounts=tuple(accounts_by_machine[name]),
             stage_vouchers={
                 stage: operator.issue_voucher(1)
                 for stage in (Stage.CLIENTS_STOPPED, Stage.OBSERVED)
@@ -60,6 +61,17 @@ def write_machine_directories(
         if REFERENCE_SHARE in shares:
             copy_private_data(network.test_data_path, target / plan.test_data_path)
         plan.save(target)
+
+
+def _distribute_accounts(
+    scenario: Scenario, accounts: Iterable[AccountPlan]
+) -> dict[str, list[AccountPlan]]:
+    """The accounts of a share go to its machines in rotation."""
+    accounts_by_machine: dict[str, list[AccountPlan]] = {name: [] for name in scenario.machines}
+    for index, account in enumerate(accounts):
+        if names := scenario.list_machines(account.share):
+            accounts_by_machine[names[index % len(names)]].append(account)
+    return accounts_by_machine
 
 
 def _transfer_accounts(plan: MachinePlan, source: Path, target: Path) -> None:
