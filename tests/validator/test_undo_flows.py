@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import math
 from unittest.mock import AsyncMock
 
 import pytest
@@ -76,8 +77,16 @@ async def test_honest_turn_is_paid_after_a_revert_to_before_the_steering_record(
 
 
 async def test_chain_whose_rate_fails_every_turn_resumes_without_the_operator(tmp_path):
+    """A real turn at a raised rate diverges, but can stay finite and pass at a small scale."""
+
     def adapt_specification(specification):
         return replace(specification, recipe={"optimizer": "whitened-muon", "learning_rate": 2.0})
+
+    def create_weights(trainer):
+        weights = trainer.get_trained_weights().copy()
+        if trainer.recipe.learning_rate > 2:
+            weights.parameters[0] = math.nan
+        return weights
 
     def is_lower(previous, current):
         return current.rate_factor < previous.rate_factor
@@ -87,13 +96,16 @@ async def test_chain_whose_rate_fails_every_turn_resumes_without_the_operator(tm
         client, record = network.client, await network.client.get_recipe(0)
         steering = replace(await client.get_steering(0), rate_factor_micros=8_000_000)
         await network.operator.change_recipe(1, record, "As after three reports.", steering)
-        turn_count = 0
-        while not (status := await client.get_status()).version:
-            if turn_count and turn_count % 3 == 0:
-                await wait_until(client.get_steering, functools.partial(is_lower, steering))
-                steering = await client.get_steering()
+        rate_factors = []
+        while not (await client.get_head()).version:
+            if (turn_count := len(rate_factors)) and turn_count % 3 == 0:
+                steering = await wait_until(
+                    client.get_steering, functools.partial(is_lower, steering)
+                )
+            assert turn_count < 12
+            rate_factors.append(steering.rate_factor)
             account = await network.create_account(f"account-{turn_count}")
-            await network.contribute(account, network.create_options(seed=turn_count))
-            turn_count += 1
-            assert turn_count <= 12
-        assert status.steering_revision > 1 and steering.rate_factor < 8
+            turn_options = network.create_options(seed=turn_count, create_weights=create_weights)
+            await network.contribute(account, turn_options)
+        assert rate_factors[:10] == [8, 8, 8, 4, 4, 4, 2, 2, 2, 1]
+        assert (await client.get_status()).steering_revision == 4
