@@ -18,7 +18,14 @@ from tests.support.end_to_end.demo import (
     start_process,
 )
 
-MACHINES = {"server": ["replica-0", "validator-0", "light"], "home": ["honest-0", "light"]}
+MACHINES = {
+    "server": ["replica-0", "validator-0", "light", "scripted"],
+    "home": ["honest-0", "light", "scripted"],
+}
+FAULTS = [
+    {"kind": "kill", "target": "validator-0", "duration_seconds": 0},
+    {"kind": "pause", "target": "replica-0", "duration_seconds": 0.1},
+]
 
 
 @pytest.mark.slow
@@ -29,13 +36,14 @@ async def test_machines_run_their_shares_and_the_merged_history_is_checked(tmp_p
             "turn_count": 3,
             "replica_count": 1,
             "population": {"honest_count": 1, "cheater_fraction": 0, "vanish_fraction": 0},
-            "parameters": {"window_ms": 1000},
+            "parameters": {"window_ms": 3000},  # The run outlasts the faults.
             "links": {"is_scaled": False, "round_trip_ms": 0},
             # The proxy of the shaped link has another host name than the replica.
             "remote_replicas": [
                 {"host": "localhost", "port": port, "internal_port": internal_port}
             ],
             "machines": MACHINES,
+            "faults": {"scheduled": FAULTS},
             "light_clients": {"registered_count": 20, "online_count": 2, "reads_per_second": 20},
         }
         (tmp_path / "scenario.toml").write_text(tomli_w.dumps(settings))
@@ -61,6 +69,9 @@ async def test_machines_run_their_shares_and_the_merged_history_is_checked(tmp_p
     assert result.returncode == 0, result.stderr
     report = json.loads(result.stdout)
     assert (report["accepted_turn_count"], report["promise_violation_count"]) == (3, 0)
+    assert report["faults"]["counts_by_kind"] == {"kill": 1, "pause": 1}
+    assert report["phases_s"]["window"]["p50"] > 0
+    assert sum(report["time_shares"]["replica"].values()) == pytest.approx(1)
     assert 0 < report["utilization"] < 1
     assert report["resources"]["peak_memory_bytes"].keys() == {
         "replica",

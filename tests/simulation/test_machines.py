@@ -1,6 +1,7 @@
 """Merging the histories of machines whose monotonic clocks differ."""
 
 import json
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -14,6 +15,7 @@ from mirelay.simulation.history import (
     ReferenceTurn,
     ResourcesSampled,
 )
+from mirelay.simulation.machines.directories import distribute_accounts
 from mirelay.simulation.machines.merging import describe_missing_results, merge_results
 from mirelay.simulation.performance.resources import summarize_resources
 from mirelay.simulation.scenario import Scenario
@@ -55,6 +57,22 @@ def test_merge_shifts_times_and_keeps_durations_and_bodies(run_directory):
     ]
     assert (run_directory / "logs" / "replica-0.log").read_text() == "line"
     assert describe_missing_results(run_directory) == ["machine west left no results"]
+
+
+def test_scripted_accounts_are_divided_evenly_among_their_machines(run_directory):
+    machines = {"east": ("honest-0", "scripted"), "west": ("scripted",), "north": ("replica-0",)}
+    scenario = msgspec.structs.replace(
+        RunDescription.load(run_directory).scenario, machines=machines
+    )
+    shares = ["honest-0", "honest-1", *["scripted"] * 4]
+
+    accounts = distribute_accounts(scenario, [SimpleNamespace(share=share) for share in shares])
+
+    assert {name: [item.share for item in items] for name, items in accounts.items()} == {
+        "east": ["honest-0", "scripted", "scripted"],
+        "west": ["scripted", "scripted"],
+        "north": [],
+    }
 
 
 def test_merge_needs_the_results_of_honest_contributors(run_directory):

@@ -12,6 +12,8 @@ from mirelay.simulation.strategies.registry import BUILT_IN_STRATEGIES
 
 SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios"
 REMOTE = "replica_count = 1\nremote_replicas = [{port = 1, internal_port = 2}]\n"
+MACHINES = f"{REMOTE}[machines]\na = ['replica-0', 'validator-0']\n"
+FAULT = "[[faults.scheduled]]\nkind = '{}'\ntarget = '{}'"
 
 
 @pytest.mark.parametrize("path", sorted(SCENARIO_DIRECTORY.rglob("*.toml")), ids=lambda p: p.name)
@@ -41,7 +43,10 @@ def test_demo_scenario_equals_defaults():
         ("[machines]\na = ['replica-0']", "machines needs remote_replicas"),
         (f"{REMOTE}[machines]\na = ['honest-4']", "machines has 'honest-4', expected"),
         (f"{REMOTE}[machines]\na = ['reference']", "machines has 'reference', expected"),
-        (f"{REMOTE}[machines]\na = ['scripted']\nb = ['scripted']", "more than once"),
+        (f"{REMOTE}[machines]\na = ['honest-0']\nb = ['honest-0']", "more than once"),
+        (f"{REMOTE}{FAULT.format('kill', 'leader')}", "need machines"),
+        (f"{MACHINES}{FAULT.format('partition', 'leader')}", "kind='partition'"),
+        (f"{MACHINES}{FAULT.format('kill', 'validator-1')}", "target='validator-1'"),
         (f"{REMOTE}[machines]\n'../a' = ['scripted']", "$.machines"),
         ("[task]\nname = 'masked-photos'", "needs a real dataset: pass --data PATH"),
         ("[dataset]", "Pass --data PATH"),

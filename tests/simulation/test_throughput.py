@@ -5,8 +5,17 @@ from msgspec.structs import replace
 
 from mirelay.protocol import events
 from mirelay.protocol.records import Outcome
-from mirelay.simulation.history import DownloadCounted, History, StorageMeasured, TurnSent
+from mirelay.simulation.history import (
+    DeviceStateChanged,
+    DownloadCounted,
+    History,
+    ResourcesSampled,
+    StorageMeasured,
+    TurnSent,
+)
 from mirelay.simulation.performance import blocks
+from mirelay.simulation.performance.phases import summarize_phases
+from mirelay.simulation.performance.process_states import compute_time_shares
 from mirelay.simulation.performance.throughput import summarize_throughput
 from mirelay.simulation.progress import RunProgress
 from tests.support.simulation.report import run_turn
@@ -46,6 +55,30 @@ def test_wait_behind_a_failed_submission_is_not_charged_to_the_next_author():
     parts = summarize_throughput(progress, History(records), 20).serial_path_s
 
     assert [part.mean for part in parts.values()] == [7.5, 0, 0, 0.25, 0.25, 0, 2]
+
+
+def test_phases_describe_the_first_kept_turn_of_each_account():
+    progress = RunProgress({"a": "honest"}, ticket_times_s={"a": 90})
+    records = [run_turn(progress, "a", start_s, Outcome.PAID) for start_s in (100, 110)]
+    states = ("started", 70), ("waiting", 91), ("called", 96), ("waiting", 108), ("called", 109)
+    records += [DeviceStateChanged("a", *item) for item in states]
+
+    phases = summarize_phases(progress, History(records))
+
+    expected = {"preparing": 20, "queued": 6, "called": 4, "member": 1, "handoff": 9}
+    assert {phase: phases[phase].max for phase in expected} == expected
+
+
+def test_time_shares_count_the_samples_of_each_role_within_the_interval():
+    states = [("computing", "disk"), ("computing", "waiting"), ("waiting", "waiting")]
+    records = [
+        ResourcesSampled("a", time_s, {}, {}, 1, 0, states={"honest-0": first, "honest-1": second})
+        for time_s, (first, second) in enumerate(states)
+    ]
+
+    shares = compute_time_shares(History(records), 0, 1)
+
+    assert shares == {"honest": {"computing": 0.5, "disk": 0.25, "waiting": 0.25}}
 
 
 def test_each_block_has_its_own_rate_and_minimum_reward(monkeypatch):

@@ -92,7 +92,8 @@ async def run_scenario(
         description.save(directory)
         with RecordedCluster(scenario, directory) as cluster:
             # Otherwise processes run without a launcher and connect without proxies.
-            needs_proxies = scenario.faults.is_enabled or scenario.site_round_trips_ms
+            has_local_faults = scenario.faults.is_enabled and not scenario.remote_replicas
+            needs_proxies = has_local_faults or scenario.site_round_trips_ms
             testbed = Testbed(cluster, history) if needs_proxies else None
             async with testbed or contextlib.nullcontext():
                 await _Run(description, network, cluster, testbed, history, printer).execute()

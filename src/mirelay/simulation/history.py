@@ -120,6 +120,14 @@ class TurnTrained(Record, frozen=True, tag="turn_trained"):
     example_count: int = 0  # The distinct examples that the session has read so far.
 
 
+class DeviceStateChanged(Record, frozen=True, tag="device_state_changed"):
+    """An honest device started, or learned of another `QueueState`."""
+
+    account_id: str
+    state: str
+    time_s: float
+
+
 class DeltaScaled(Record, frozen=True, tag="delta_scaled"):
     """The self-check of an honest turn scaled its delta down."""
 
@@ -238,6 +246,7 @@ class ResourcesSampled(Record, frozen=True, tag="resources_sampled"):
     mean_load_average: float
     memory_bytes: dict[str, int] = {}  # By name: each running process's present resident size.
     max_lag_duration_s: float = 0.0  # Of the event loop since the previous sample.
+    states: dict[str, str] = {}  # By name: what each running process is doing now.
 
 
 _DECODER = msgspec.json.Decoder(
@@ -264,6 +273,7 @@ _DECODER = msgspec.json.Decoder(
     | ReferenceTurn
     | PooledInterval
     | DeltaScaled
+    | DeviceStateChanged
     | CollectionServed
     | ResourcesSampled
 )

@@ -2,7 +2,7 @@
 
 import time
 from collections import Counter, defaultdict
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Set
 from dataclasses import dataclass, field
 
 import msgspec
@@ -29,6 +29,7 @@ class TurnProgress:
     submitted_s: float | None = None
     decided_s: float | None = None  # Accepted, refused, deferred, or closed without acceptance.
     audited_s: float | None = None
+    settled_s: float | None = None
     acceptance: events.VersionAccepted | None = None
     settlement: events.TurnClosed | None = None
     is_refused: bool = False
@@ -60,18 +61,23 @@ class RunProgress:
     max_audit_backlog: int = 0
     max_challenge_backlog: int = 0
     is_paused: bool = False
-    queued_ids: set[str] = field(default_factory=set)  # Accounts that ever had a ticket.
+    ticket_times_s: dict[str, float] = field(default_factory=dict)  # Of each account's first.
     open_ids: set[int] = field(default_factory=set)
     pending_ids: set[int] = field(default_factory=set)  # The members of the pipeline.
     _unaudited_ids: set[int] = field(default_factory=set)
     _ticket_ids: set[str] = field(default_factory=set)
+
+    @property
+    def queued_ids(self) -> Set[str]:
+        """The accounts that ever had a ticket."""
+        return self.ticket_times_s.keys()
 
     def apply_event(self, event: Event, now_s: float) -> None:
         match event:
             case events.PauseChanged():
                 self.is_paused = event.is_paused
             case events.TicketIssued():
-                self.queued_ids.add(event.account_id)
+                self.ticket_times_s.setdefault(event.account_id, now_s)
                 self._ticket_ids.add(event.account_id)
             case events.TicketCancelled():
                 self._ticket_ids.discard(event.account_id)
@@ -102,6 +108,7 @@ class RunProgress:
             case events.TurnClosed():
                 turn = self.turns[event.turn_id]
                 turn.settlement, turn.decided_s = event, turn.decided_s or now_s
+                turn.settled_s = now_s
                 for turn_ids in (self.open_ids, self.pending_ids, self._unaudited_ids):
                     turn_ids.discard(event.turn_id)
 

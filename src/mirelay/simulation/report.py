@@ -46,6 +46,8 @@ from mirelay.simulation.history import (
 from mirelay.simulation.machines.merging import describe_missing_results
 from mirelay.simulation.performance.blocks import BlockSummary, summarize_blocks
 from mirelay.simulation.performance.handoffs import list_handoffs
+from mirelay.simulation.performance.phases import summarize_phases
+from mirelay.simulation.performance.process_states import compute_time_shares
 from mirelay.simulation.performance.resources import (
     ResourceSummary,
     compute_cpu_duration_s,
@@ -58,6 +60,7 @@ from mirelay.simulation.performance.summary import (
     summarize_performance,
 )
 from mirelay.simulation.performance.throughput import (
+    Distribution,
     ThroughputSummary,
     list_version_times,
     summarize_throughput,
@@ -147,6 +150,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     performance: PerformanceSummary
     throughput: ThroughputSummary
     blocks: list[BlockSummary]
+    phases_s: dict[str, Distribution | None]
+    time_shares: dict[str, dict[str, float]]
     resources: ResourceSummary
     behaviors: dict[str, BehaviorSummary]
     books: Books
@@ -269,6 +274,10 @@ def create_report(
         performance=performance,
         throughput=summarize_throughput(progress, history, elapsed_s),
         blocks=summarize_blocks(progress, history),
+        phases_s=summarize_phases(progress, history),
+        time_shares=compute_time_shares(
+            history, start_s, float(np.percentile(list(times_s.values()), 90))
+        ),
         resources=resources,
         behaviors=behaviors,
         books=books,

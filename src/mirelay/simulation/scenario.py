@@ -10,7 +10,13 @@ from mirelay.operator.configuration.specification import ReplicaSpecification
 from mirelay.protocol.types import Message, Natural, Positive
 from mirelay.simulation.baselines.settings import PooledSettings, ReferenceSettings, ThreadCount
 from mirelay.simulation.data.settings import DatasetSettings
-from mirelay.simulation.faults.settings import FaultSettings, NodeRole, get_affected_roles
+from mirelay.simulation.faults.settings import (
+    SITE_NAMES,
+    FaultSettings,
+    NodeRole,
+    Trigger,
+    get_affected_roles,
+)
 from mirelay.simulation.performance.settings import LightClientSettings, LinkSettings, Spread
 from mirelay.tasks.compute.backend_environment import AUTOMATIC, PRECISION_VARIABLE
 from mirelay.tasks.compute.thread_environment import PASSIVE_WAIT, create_thread_environment
@@ -86,6 +92,7 @@ _DEFAULT_CHEATER_MIX = (
     LATE_SUBMISSION,
 )
 _MAX_SCRIPTED_FRACTION = 0.9
+_REMOTE_FAULT_KINDS = ("kill", "pause", "empty_disk")
 _SUBSET_TASK_NAME = "mirelay.simulation.data.subset_task:create_task"
 
 _Fraction = Annotated[float, Meta(ge=0, le=1)]
@@ -204,7 +211,7 @@ class Scenario(Message, frozen=True, kw_only=True):
                 f"but replica_count={self.replica_count}"
             )
         if self.remote_replicas and self.faults.is_enabled:
-            raise ValueError("faults apply only to local processes, but remote_replicas is set")
+            self._check_remote_faults()
         if self.remote_replicas and self.site_round_trips_ms:
             raise ValueError("site_round_trips_ms and remote_replicas are mutually exclusive")
         if SLOW_LINK in self.population.list_behaviors() and self.links is None:
@@ -256,6 +263,22 @@ class Scenario(Message, frozen=True, kw_only=True):
                 raise ValueError(
                     f"faults has target={target!r}, but with a real dataset faults apply only to "
                     "replicas and validators"
+                )
+
+    def _check_remote_faults(self) -> None:
+        if not self.machines or self.faults.random:
+            raise ValueError("with remote_replicas, faults must be scheduled, and need machines")
+        for fault in self.faults.scheduled:
+            is_node = not fault.target.startswith(HONEST) and self.find_machine(fault.target)
+            if (
+                fault.kind not in _REMOTE_FAULT_KINDS
+                or fault.trigger is not Trigger.NONE
+                or not (is_node or fault.target in ("leader", *SITE_NAMES))
+            ):
+                raise ValueError(
+                    f"with machines, a fault has no trigger, a kind in {_REMOTE_FAULT_KINDS}, and "
+                    "the leader, a site, or a machine's replica or validator as its target, but "
+                    f"kind={fault.kind.value!r} and target={fault.target!r}"
                 )
 
     def _check_machines(self, node_counts: dict[NodeRole, int]) -> None:

@@ -32,7 +32,7 @@ def write_machine_directories(
     """
     save_clock_offset(directory)
     operator = Operator.load(network.layout.directory)
-    accounts_by_machine = _distribute_accounts(description.scenario, accounts)
+    accounts_by_machine = distribute_accounts(description.scenario, accounts)
     for name, shares in description.scenario.machines.items():
         plan = MachinePlan(
             name=name,
@@ -63,7 +63,7 @@ def write_machine_directories(
         plan.save(target)
 
 
-def _distribute_accounts(
+def distribute_accounts(
     scenario: Scenario, accounts: Iterable[AccountPlan]
 ) -> dict[str, list[AccountPlan]]:
     """The accounts of a share go to its machines in rotation."""

@@ -27,6 +27,7 @@ from mirelay.simulation.history import (
     ProcessExit,
 )
 from mirelay.simulation.light_clients.processes import start_light_clients
+from mirelay.simulation.machines.faults import inject_faults
 from mirelay.simulation.machines.plan import RESULTS_DIRECTORY_NAME, MachinePlan, save_clock_offset
 from mirelay.simulation.machines.stages import HARNESS_NAME, Stage, StageBarrier
 from mirelay.simulation.observers.replicas import observe_replica
@@ -68,8 +69,10 @@ async def run_machine(
 def _locate_dataset(plan: MachinePlan, data_path: Path | None) -> None:
     """Pass `data_path` to the child processes. Without it, they use the path of the harness."""
     settings = plan.description.scenario.dataset
-    if settings is None or all(
-        item.startswith((Role.REPLICA, LIGHT_SHARE)) for item in plan.shares
+    if (
+        settings is None
+        or settings.is_split
+        or all(item.startswith((Role.REPLICA, LIGHT_SHARE)) for item in plan.shares)
     ):
         return
     if not (path := data_path or Path(str(settings.path))).exists():
@@ -117,6 +120,7 @@ class _Machine:
                 monitor.run(),
                 monitor_storage(self._cluster, self._history),
                 self._record_exits(),
+                self._inject_faults(),
                 self._release_vanishing_holders(client),
             )
             self._cluster.kill_clients()
@@ -142,6 +146,10 @@ class _Machine:
                 [sys.executable, "-m", f"{__package__}.reference_process", str(self._directory)],
                 create_thread_environment(self._scenario.thread_count),
             )
+
+    async def _inject_faults(self) -> None:
+        await inject_faults(self._cluster, self._history)
+        await asyncio.Event().wait()  # The harness ends the run.
 
     async def _record_exits(self) -> NoReturn:
         """A crash fails the report, but the other processes and machines finish the run."""

@@ -187,6 +187,9 @@ def print_summary(console: Console, report: Report) -> None:
         "Handoff gap": report.handoff_gap_count
         and f"p50 {report.handoff_gap_p50_s:.1f} s, p95 {report.handoff_gap_p95_s:.1f} s",
         **_describe_throughput(report.throughput),
+        "Phases, median": ", ".join(
+            f"{name} {item.p50:.1f} s" for name, item in report.phases_s.items() if item
+        ),
         "Validators' CPU": report.validator_cpu_share
         and f"{report.validator_cpu_share:.0%} of the kept training's, "
         f"{report.throughput.validator_cpu_ratio or 0:.0%} of the honest contributors'",

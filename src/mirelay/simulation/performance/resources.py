@@ -18,6 +18,7 @@ import psutil
 from mirelay.protocol.network import Role
 from mirelay.simulation.cluster.local import LocalCluster
 from mirelay.simulation.history import History, HistoryWriter, ResourcesSampled, StorageMeasured
+from mirelay.simulation.performance.process_states import StateSampler
 
 _SAMPLE_INTERVAL_S = 0.25
 _SAMPLES_PER_RECORD = 4
@@ -102,18 +103,21 @@ class ResourceMonitor:
         self._cpu_s: dict[tuple[str, int], float] = {}  # By role and process id.
         self._load_averages: list[float] = []
         self._max_lag_s = 0.0
+        self._state_sampler = StateSampler()
 
     async def run(self) -> NoReturn:
         try:
             while True:
                 self._sample_processes()
                 if len(self._load_averages) % _SAMPLES_PER_RECORD == 0:
-                    self._record_totals()
+                    process_ids = {name: self._processes[name].pid for name in self._memory_bytes}
+                    sample_states = self._state_sampler.sample_states
+                    self._record_totals(await asyncio.to_thread(sample_states, process_ids))
                 due_s = time.monotonic() + _SAMPLE_INTERVAL_S
                 await asyncio.sleep(_SAMPLE_INTERVAL_S)
                 self._max_lag_s = max(self._max_lag_s, time.monotonic() - due_s)
         finally:
-            self._record_totals()
+            self._record_totals({})
 
     def _sample_processes(self) -> None:
         self._load_averages.append(psutil.getloadavg()[0])
@@ -132,7 +136,7 @@ class ResourceMonitor:
         self._peak_memory_bytes[role] = max(memory_bytes, self._peak_memory_bytes.get(role, 0))
         self._cpu_s[role, process.pid] = times.user + times.system
 
-    def _record_totals(self) -> None:
+    def _record_totals(self, states: dict[str, str]) -> None:
         cpu_s: dict[str, float] = defaultdict(float)
         for (role, _), seconds in self._cpu_s.items():
             cpu_s[role] += seconds
@@ -146,6 +150,7 @@ class ResourceMonitor:
                 mean_load_average=sum(self._load_averages) / len(self._load_averages),
                 memory_bytes=self._memory_bytes,
                 max_lag_duration_s=self._max_lag_s,
+                states=states,
             )
         )
         self._max_lag_s = 0.0

@@ -28,6 +28,7 @@ _SERIAL_PARTS = ("failures", "follow", "steps", "encode", "upload", "commit", "g
 class Distribution(msgspec.Struct, frozen=True):
     mean: float
     p50: float
+    p90: float
     p99: float
     max: float
 
@@ -95,7 +96,7 @@ def summarize_throughput(
 def summarize_values(values: Sequence[float]) -> Distribution | None:
     if not values:
         return None
-    return Distribution(float(np.mean(values)), *np.percentile(values, [50, 99, 100]).tolist())
+    return Distribution(float(np.mean(values)), *np.percentile(values, [50, 90, 99, 100]).tolist())
 
 
 def summarize_serial_path(

@@ -13,12 +13,14 @@ from mirelay.contributor.pacing import TurnBudget
 from mirelay.contributor.state import Device
 from mirelay.contributor.submission import EncodedTurn
 from mirelay.contributor.work import WorkOptions
+from mirelay.protocol.api import PresenceReply
 from mirelay.protocol.records import Turn
 from mirelay.protocol.types import T
 from mirelay.simulation.actors.contributor import ActorContributor
 from mirelay.simulation.cluster.pipes import write_line
 from mirelay.simulation.history import (
     DeltaScaled,
+    DeviceStateChanged,
     HistoryWriter,
     TurnSent,
     TurnTrained,
@@ -51,6 +53,19 @@ class TimedContributor(ActorContributor):
         self._steps: TurnTrained | None = None  # Not yet written.
         self._cpu_duration_s = 0.0  # Of the last computation.
         self._encoded_s = self._uploaded_s = 0.0
+        self._queue_state: str | None = None
+        self._record_state("started")
+
+    async def send_poll(self) -> PresenceReply:
+        reply = await super().send_poll()
+        self._record_state(reply.state)
+        return reply
+
+    def _record_state(self, state: str) -> None:
+        if state != self._queue_state:
+            self._queue_state = state
+            record = DeviceStateChanged(self.key.public_key, state, time.monotonic())
+            self._history.write_record(record)
 
     def handle_slot_start(self, turn_id: int, head_version: int) -> None:
         if self._slot_pipe_path is not None:
