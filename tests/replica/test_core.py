@@ -141,7 +141,7 @@ def test_ledger_stops_while_a_committed_blob_is_lost_everywhere(replica_count):
 
 
 def test_empty_disk_catches_up_with_a_long_log_at_linear_cost(network):
-    """Each blob takes 40 ms, so the leader retransmits every batch several times."""
+    """Each blob takes 40 ms, so every batch waits for many heartbeats."""
     segments = [create_blob(f"segment-{index}") for index in range(MAX_BATCH_ENTRIES)]
     ledger = network.leader.process.core.get_ledger().fork()
     for segment in segments:
@@ -162,8 +162,11 @@ def test_empty_disk_catches_up_with_a_long_log_at_linear_cost(network):
             append_filter, "list_entry_names", wraps=append_filter.list_entry_names
         ) as decode,
         patch.object(network, "download_blob", wraps=network.download_blob) as download,
+        patch.object(network, "send_message", wraps=network.send_message) as send,
     ):
         network.run_until(network.has_converged, step_ms=100)
+    sent_count = sum(len(getattr(call.args[1], "entries", ())) for call in send.call_args_list)
+    assert sent_count < 1.1 * machine.log.get_last_index()
     assert download.call_count == len(segments) + len(network.genesis.blobs)
     assert decode.call_count < 2 * machine.log.get_last_index()
 

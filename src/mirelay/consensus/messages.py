@@ -168,6 +168,8 @@ class AppendReply(Reply, frozen=True):
     # The sender's log was restored, erased or damaged at some time. Consensus does not read it.
     is_log_replaced: bool = False
     clocks: Clocks | None = None
+    # The sender has the next entries but awaits their blobs, or gets them by a state transfer.
+    is_holding_entries: bool = False
 
 
 class TermNotice(Header, frozen=True):

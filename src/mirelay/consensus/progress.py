@@ -26,8 +26,8 @@ class Progress:
     While probing, one batch is unconfirmed at a time. Once the follower accepts an entry, batches
     are pipelined up to a window that its durable writes reopen.
 
-    A follower that waits for blobs accepts only a prefix of a batch, so an incomplete reply never
-    causes a retransmission by itself. A gap causes one, and further ones back off exponentially.
+    No batch is overdue while the follower holds entries whose blobs it fetches. A gap causes a
+    retransmission, and further ones back off exponentially.
     """
 
     def __init__(self, next_index: int, retry_interval_ms: int) -> None:
@@ -86,7 +86,8 @@ class Progress:
             self._backoff_factor = 1
         if reply.rejection and reply.rejection.previous_index > reply.matched_index:
             self._handle_rejection(reply.rejection, log)
-        if self._is_batch_overdue(reply.ordered_sent_ms or reply.request_sent_ms):
+        answered_ms = reply.ordered_sent_ms or reply.request_sent_ms
+        if not reply.is_holding_entries and self._is_batch_overdue(answered_ms):
             self._backoff_factor = min(2 * self._backoff_factor, MAX_BACKOFF_FACTOR)
             self._rewind_window()
 

@@ -109,7 +109,7 @@ class ReplicaCore:
         self._led_term = 0  # The last term in which this process was the leader.
         # The first request that a leader sent after it had received a message from this process.
         self._first_request: AppendRequest | None = None
-        self._append_filter = AppendFilter(inventory)
+        self.append_filter = AppendFilter(inventory)
         self._abandonment = BlobAbandonment(node, inventory)
         # The inventory cannot replace it: that learns an entry only when its write starts.
         self._retention = BlobRetention()
@@ -131,7 +131,7 @@ class ReplicaCore:
     @property
     def held_blobs(self) -> list[BlobReference]:
         """The blobs of entries that wait to enter the log."""
-        return self._append_filter.held_blobs
+        return self.append_filter.held_blobs
 
     def list_reserved_hashes(self) -> set[str]:
         """Return the blobs and partials that must stay although the inventory may not name them.
@@ -149,10 +149,10 @@ class ReplicaCore:
 
     @property
     def has_needed_blobs(self) -> bool:
-        return self.inventory.missing_count > 0 or self._append_filter.is_blocked
+        return self.inventory.missing_count > 0 or self.append_filter.is_blocked
 
     def is_blob_needed(self, blob: BlobReference) -> bool:
-        return self.inventory.is_missing(blob.hash) or self._append_filter.is_waiting_for(blob.hash)
+        return self.inventory.is_missing(blob.hash) or self.append_filter.is_waiting_for(blob.hash)
 
     @property
     def _can_hand_over(self) -> bool:
@@ -217,8 +217,8 @@ class ReplicaCore:
                 self._discard_peer_releases(message.commit_index)
             if self._first_request is None and node.boot_nonce in message.nonce_vector:
                 self._first_request = message
-            if message.entries:
-                message = self._append_filter.truncate_request(message, node.last_index)
+            self.append_filter.request_due_transfer(node, message.commit_index)
+            message = self.append_filter.truncate_request(message, node.last_index)
         if isinstance(message, AppendReply):
             self._replaced_logs[message.source] = message.is_log_replaced
         node.receive(message, now_ms)
@@ -257,7 +257,7 @@ class ReplicaCore:
 
     def _resume_appending(self, now_ms: int) -> None:
         self._update_acknowledgment_limit()
-        if request := self._append_filter.take_complete_request():
+        if request := self.append_filter.take_complete_request():
             # The caller cannot report a conflict, which the leader's retransmission repeats.
             with contextlib.suppress(HistoryConflictError):
                 self.receive_message(request, now_ms)
@@ -287,7 +287,7 @@ class ReplicaCore:
         is_tick_deferred = not (self.is_serving or self.peers.peer_ids)
         if not is_tick_deferred:
             self.node.tick(now_ms)
-        self._append_filter.discard_stale_request(self.node.term)
+        self.append_filter.discard_stale_request(self.node.term)
         if self.node.is_leader and self._led_term != self.node.term:
             self._led_term = self.node.term
             self._discard_peer_releases(self.node.last_index)
@@ -352,6 +352,7 @@ class ReplicaCore:
                 message,
                 max_rules_version=rules_versions.MAX_RULES_VERSION,
                 is_log_replaced=self._replaced_logs[self.peers.replica_id],
+                is_holding_entries=self.append_filter.is_holding_entries(message),
             )
         if isinstance(message, TransferRequest) and self._handover_policy is not None:
             return replace(message, min_term_ms=self._handover_policy.successor_min_term_ms)
