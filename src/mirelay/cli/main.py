@@ -13,7 +13,7 @@ from mirelay.cli.common import configure_logging, get_reserved_output, report_ex
 from mirelay.cli.output_watchdog import exit_if_output_is_blocked
 from mirelay.operator.threads import skip_unsafe_finalization
 from mirelay.tasks.compute.imports import freeze_imports
-from mirelay.tasks.compute.thread_environment import PASSIVE_WAIT
+from mirelay.tasks.compute.thread_environment import PASSIVE_WAIT, SERIAL_BLAS
 
 
 class _Subcommand(NamedTuple):
@@ -76,6 +76,7 @@ class _LazyGroup(click.Group):
     def main(self, *args: Any, **kwargs: Any) -> Any:
         if PASSIVE_WAIT.keys().isdisjoint(os.environ):
             os.environ.update(PASSIVE_WAIT)  # Before a subcommand loads torch.
+        os.environ.update(SERIAL_BLAS)
         with skip_unsafe_finalization():
             return super().main(*args, **kwargs)
 
