@@ -9,21 +9,25 @@ class SyncJournal:
 
     def __init__(self, control_directory: Path) -> None:
         self._path = control_directory / "sync-journal"
-        self._recorded_keys: set[str] = set()
+        self._listed_names: dict[Path, set[str]] = {}  # By directory, at its last fsync.
 
     def record_fsync(self, path: Path) -> None:
         if path.is_dir():
-            keys = {get_entry_key(child) for child in path.iterdir()} - self._recorded_keys
+            names = set(os.listdir(path))  # noqa: PTH208 (it creates no paths)
+            keys = {
+                get_entry_key(path / name) for name in names - self._listed_names.get(path, set())
+            }
         else:
             keys = {get_content_key(path.stat())}
         with self._path.open("a") as file:
             file.write("".join(f"\n{key}" for key in keys))
-        self._recorded_keys |= keys
+        if path.is_dir():
+            self._listed_names[path] = names
 
     def record_tree(self, root: Path) -> None:
         """Declare all of `root` durable, and forget the rest. Its process must not be running."""
         self._path.unlink(missing_ok=True)
-        self._recorded_keys.clear()
+        self._listed_names.clear()
         for path in (root, *root.rglob("*")):
             self.record_fsync(path)
 

@@ -1,0 +1,1 @@
+"""Tens of thousands of versions on real replicas, under faults."""
