@@ -51,7 +51,8 @@ class ScriptedAuthor:
                 self._reply = None if reply.turn is None else reply  # The next poll is not held.
             if reply.slot is SlotState.SUBMIT:
                 try:
-                    return await self._run_with_polls(self._submit_delta(reply.turn.turn_id))
+                    await self._run_with_polls(self._submit_delta(reply.turn.turn_id))
+                    return
                 except RequestError:  # The next poll shows whether the turn continues.
                     await asyncio.sleep(RETRY_DELAY_S)
 

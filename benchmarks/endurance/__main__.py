@@ -66,7 +66,8 @@ async def inject_faults(series, table, version_count, fault_interval):
         fault = await (series.inject_random_fault() if is_random else series.empty_disks())
         click.echo(
             f"After version {version}: {fault.kind} of {', '.join(fault.node_names)}, for "
-            f"{fault.end_s - fault.start_s:.1f} s. Recovery: {time.monotonic() - fault.end_s:.1f} s.",
+            f"{fault.end_s - fault.start_s:.1f} s. "
+            f"Recovery: {time.monotonic() - fault.end_s:.1f} s.",
             err=True,
         )
 

@@ -1,4 +1,4 @@
-"""The two scripted processes: `python -m benchmarks.endurance.clients ROLE RUN_DIRECTORY URL...`."""
+"""Scripted processes: `python -m benchmarks.endurance.clients ROLE RUN_DIRECTORY URL...`."""
 
 import asyncio
 import itertools

@@ -1,7 +1,7 @@
 """Measures the chain's rate and the public port's throughput under crowds. See docs/performance.md.
 
-Phases: idle:SECONDS, downloads:SECONDS:COUNT, joins:SECONDS:COUNT, rates:SECONDS:READS:WRITES and
-surge:SECONDS:ONLINE:DOWNLOADS.
+Phases: idle:SECONDS, downloads:SECONDS:COUNT, joins:SECONDS:COUNT:DOWNLOADS,
+rates:SECONDS:READS:WRITES and surge:SECONDS:ONLINE:DOWNLOADS.
 """
 
 import asyncio
@@ -17,7 +17,7 @@ import numpy as np
 from benchmarks.serving import chain, crowds, preparation
 from benchmarks.serving.monitor import monitor_replica
 from benchmarks.serving.promises import check_promises
-from benchmarks.serving.schedule import Schedule, start_process
+from benchmarks.serving.schedule import GAP_S, Schedule, start_process
 from mirelay.operator.configuration.layout import NetworkLayout
 from mirelay.simulation.cluster.local import LocalCluster
 
@@ -43,9 +43,10 @@ def add_scheduled_command(function):
 @directory_argument
 @click.argument("hosts", nargs=-1, required=True)
 @click.option("--port", default=9000, help="The first of two ports for each replica.")
-def create_network(directory, hosts, port):
+@click.option("--row-count", default=16_384, help="Each row has 128 parameters.")
+def create_network(directory, hosts, port, row_count):
     """Write the network, which every machine needs a copy of."""
-    preparation.create_network(directory, hosts, port)
+    preparation.create_network(directory, hosts, port, row_count)
 
 
 @main.command()
@@ -69,10 +70,9 @@ def run_replica(schedule, replica_id, interface):
 
 
 @add_scheduled_command
-@click.option("--turn-seconds", default=1.0)
-def run_members(schedule, turn_seconds):
+def run_members(schedule):
     """Run the front of the queue, on a machine of its own."""
-    chain.report_stages(schedule, turn_seconds)
+    chain.run_front(schedule)
     check_promises(schedule.directory)
 
 
@@ -89,7 +89,8 @@ def run_crowd(schedule, replica_id, online_count):
     """Run the share of the clients that is near one replica."""
     machine_count = len(NetworkLayout(schedule.directory).load_invite().urls)
     indices = range(preparation.FRONT_COUNT, online_count)[replica_id::machine_count]
-    start_process(crowds.poll_accounts, schedule, indices, schedule.phases[-1].end_time)
+    times = schedule.phases[0].start_time - GAP_S, schedule.phases[-1].end_time
+    get_reply_times = start_process(crowds.poll_accounts, schedule, indices, *times)
     processes = {
         phase: [
             start_process(function, schedule, phase, *arguments)
@@ -104,6 +105,11 @@ def run_crowd(schedule, replica_id, online_count):
                 results[outcome] += latencies_s
         summaries = [describe_latencies(phase, *item) for item in sorted(results.items())]
         click.echo(f"{phase.name}: {'; '.join(summaries)}")
+    reply_times = get_reply_times()
+    for phase in schedule.phases:
+        online_count = sum(times[0] < phase.start_time for times in reply_times)
+        poll_count = sum(phase.start_time < t < phase.end_time for ts in reply_times for t in ts)
+        click.echo(f"{phase.name}: {online_count} of {len(indices)} online, {poll_count} polls")
     check_promises(schedule.directory)
 
 

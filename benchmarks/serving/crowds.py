@@ -12,12 +12,14 @@ import secrets
 import time
 from collections import defaultdict
 
+import numpy as np
+
+from benchmarks.scripted_turns import send_poll
 from benchmarks.serving.preparation import FRONT_COUNT, sign_registration, sign_ticket
 from benchmarks.serving.schedule import GAP_S, run_until, sleep_until
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.api import Presence, QueueState
-from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.simulation.history import Exchange
 from mirelay.simulation.light_clients.accounts import derive_key
 from mirelay.simulation.light_clients.surge import download_head
@@ -28,19 +30,9 @@ READS_PER_CLIENT_S = 10
 WRITES_PER_CLIENT_S = 1
 READ_ACCOUNT_COUNT = 40_000
 RECORDED_READER_SHARE = 0.05
-JOIN_DURATION_S = 15
 LIBRARY_READER_COUNT = 20
 READ_TIMEOUT_S = 3
 POSITION_PATTERN = re.compile(rb"Mirelay-Index: (\d+)\r\nMirelay-Hash: (\w+)")
-
-
-async def send_poll(client, key, create_presence):
-    while True:
-        try:
-            return await client.send_presence(key, create_presence)
-        except RequestError as error:
-            if error.code is not ErrorCode.STALE_SEQUENCE:  # A later attempt arrived first.
-                raise
 
 
 async def wait_for_call(client, key, on_reply=lambda: None):
@@ -53,13 +45,20 @@ async def wait_for_call(client, key, on_reply=lambda: None):
         await sleep_until(start_time + reply.poll_interval_ms / 1000)
 
 
-async def poll_accounts(clients, indices, end_time, on_call=lambda index, reply: None):
-    async def poll_account(index):
-        await asyncio.sleep(random.uniform(0, GAP_S))
-        async with clients.create_client(f"waiting-{index}") as client:
-            on_call(index, await wait_for_call(client, derive_key(clients.operator, index)))
+async def poll_accounts(clients, indices, online_time, end_time, on_call=lambda index, reply: None):
+    """The accounts connect in order, until `online_time`. Return the times of all replies."""
 
-    await run_until(end_time, map(poll_account, indices))
+    async def poll_account(index, start_time):
+        await sleep_until(start_time)
+        async with clients.create_client(f"waiting-{index}") as client:
+            client.has_majority_contact = True  # It has been online for long.
+            key = derive_key(clients.operator, index)
+            reply = await wait_for_call(client, key, lambda: times[index].append(time.monotonic()))
+            on_call(index, reply)
+
+    times, start_times = defaultdict(list), np.linspace(time.monotonic(), online_time, len(indices))
+    await run_until(end_time, map(poll_account, indices, start_times))
+    return list(times.values())
 
 
 async def run_downloads(clients, phase, share):
@@ -81,11 +80,10 @@ async def measure_download(client, results):
 
 
 async def run_arrivals(clients, phase, share):
-    """In `joins`, newcomers register, join and download. In `surge`, ticket holders reconnect."""
+    """In `joins`, newcomers register and take a ticket. In `surge`, ticket holders reconnect."""
 
     async def connect_account(index, is_downloading):
         if phase.kind == "joins":
-            await asyncio.sleep(random.uniform(0, JOIN_DURATION_S))
             index = draw_new_index()
         start_time, is_online = time.monotonic(), asyncio.Event()
         async with clients.create_client(f"new-{index}") as client, asyncio.TaskGroup() as tasks:
@@ -99,7 +97,7 @@ async def run_arrivals(clients, phase, share):
             if is_downloading:
                 await measure_download(client, results)
 
-    results, count, download_count = defaultdict(list), phase.arguments[0], phase.arguments[-1]
+    results, (count, download_count) = defaultdict(list), phase.arguments
     indices = list(range(0 if phase.kind == "joins" else FRONT_COUNT, count)[share])
     random.shuffle(indices)  # A process needs seconds to start them, and downloaders are the last.
     await sleep_until(phase.start_time)

@@ -55,7 +55,7 @@ async def measure_phase(client, phase, replica_id, process, interface):
     _, main, children, machine, mbit = totals / totals[0]
     link_rates = " ".join(f"{item[-1] / item[0]:.0f}" for item in np.diff(samples, axis=0))
     return (
-        f"{'leader, ' if status.is_leader else ''}{status.term - first_status.term} new terms, "
+        f"{'leader, ' if status.is_leader else ''}term {first_status.term} to {status.term}, "
         f"cores {main:.2f} main {children:.2f} children {machine:.2f} all, "
         f"{mbit:.0f} Mbit/s ({link_rates})"
     )

@@ -23,12 +23,19 @@ DEPOSIT = 400
 FRONT_COUNT = (
     600  # The tickets that can be called during a run. They poll from the chain's machine.
 )
-PARAMETERS = {"lease_ms": 3000, "turn_timeout_ms": 20_000, "gate_timeout_ms": 60_000}
-ROW_COUNT = 16_384  # 2.1M parameters.
-TURN_S = 4  # It sets the poll intervals. A member may submit earlier.
+PARAMETERS = {
+    "pipeline_depth": 4,
+    "slot_ms": 2000,
+    "window_ms": 8000,
+    "lease_ms": 3000,
+    "turn_timeout_ms": 20_000,
+    "gate_timeout_ms": 60_000,
+}
+# With `pipeline_depth`, it admits one member a second. It also sets the poll intervals.
+TURN_S = 4
 
 
-def create_network(directory, hosts, port):
+def create_network(directory, hosts, port, row_count):
     replicas = tuple(
         ReplicaSpecification(
             host=host, bind_host="0.0.0.0", port=port + 2 * i, internal_port=port + 2 * i + 1
@@ -39,7 +46,7 @@ def create_network(directory, hosts, port):
     specification = create_specification(
         inputs, replicas, PARAMETERS, turn_seconds=TURN_S, pool_funding=10**6
     )
-    write_network(specification, create_stub_model(ROW_COUNT), directory)
+    write_network(specification, create_stub_model(row_count), directory)
     shutil.rmtree(inputs)
 
 
