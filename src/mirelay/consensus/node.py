@@ -262,6 +262,7 @@ class RaftNode:
         state.now_ms = max(state.now_ms, now_ms)
         self.peer_clocks.check_clocks(message.source, message.clocks, state.now_ms)
         state.record_nonce(message.source, message.boot_nonce)
+        self._election_timeout.record_message(message, state.now_ms)
         if message.term > state.term:
             if self._leader or self._election:
                 self._become_follower()
@@ -525,7 +526,8 @@ class RaftNode:
             # A new term would discard the vote that is being stored, and start another write.
             return (self._is_vote_durable or state.voted_for is None) and (
                 self._follower is None
-                or state.now_ms - self._follower.contact_ms >= self._config.election_timeout_ms
+                or state.now_ms - self._follower.contact_ms
+                >= self._election_timeout.silence_timeout_ms
             )
         return state.voted_for in (None, Vote(request.source, request.boot_nonce))
 
