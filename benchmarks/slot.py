@@ -1,4 +1,4 @@
-"""Times a member's slot, from a new head's segment to its own upload, beside the rooflines.
+"""Times a member's slot, from a new head's delta to its last segment, beside the rooflines.
 
 python benchmarks/slot.py facebook/dinov2-large PHOTOS CACHE_DIRECTORY
 
@@ -24,7 +24,7 @@ import torch
 
 from mirelay.client.transfers import describe_blob
 from mirelay.contributor.head_tracker import HeldVersion
-from mirelay.contributor.pacing import Pacer
+from mirelay.contributor.segment_split import list_trailing_names
 from mirelay.contributor.selections import load_selection
 from mirelay.contributor.state import StateDirectory
 from mirelay.contributor.trainer import Trainer
@@ -45,7 +45,8 @@ from mirelay.validation.public_limits import GateLimits, encode_limits
 from mirelay.weights.segment import apply_segments
 
 TURN_ID, IMAGE_SIZE, METRIC_EXAMPLE_COUNT = 1, 112, 64
-METRIC_RANK, CLIPPED_RANK = 64, 16
+METRIC_RANK = 64
+BEFORE_SLOT = "before the slot"
 
 
 def create_trainer(model_name, data_path, cache_directory, block_count):
@@ -120,33 +121,32 @@ def run_turn(trainer, example_check, terms, base, other_result):
     """Run the effects of a turn in which `other_result` becomes the head just before the slot."""
     durations_ms = defaultdict(float)
     budget = trainer.start_session(base._replace(weights=base.weights.copy()), terms)
-    is_released = not hasattr(trainer, "verify_inputs")  # 0.5.0 has neither of the next two calls.
     for _ in range(budget.max_step_count - 1):
-        step_ms = 1000 * timeit.timeit(trainer.run_step, number=1)
+        trainer.run_step()
+    example_check.approve_planned_examples(trainer)
     if budget.can_split_step:
-        pacer = Pacer(dataclasses.replace(budget, step_ms=step_ms))
-        trainer.session.run_partial_step(*() if is_released else [pacer.last_batch_share])
-    if not is_released:
-        example_check.approve_planned_examples(trainer)
+        with record_duration(durations_ms, BEFORE_SLOT):
+            trainer.run_partial_step()
+            trainer.encode_first_segment(byte_share=1.0)
     base.weights.copy()  # A member has just freed the version before its base.
-    early_count = trainer.session.used_example_count
+    batches = []
     with record_duration(durations_ms, "apply"):
         head = apply_result(trainer.base, other_result) if other_result else base
     with record_duration(durations_ms, "rebase"):
         trainer.rebase_session(head)
+    load_batch = trainer.dataset.load_batch
+    trainer.dataset.load_batch = lambda indices: batches.append(indices) or load_batch(indices)
     with record_duration(durations_ms, "last step and update"):
         trainer.run_step()
+    del trainer.dataset.load_batch
     with record_duration(durations_ms, "encode"):
         result = trainer.encode_result(TURN_ID, trainer.get_trained_weights(), byte_share=1.0)
     with record_duration(durations_ms, "self-check"):
         checked_result = trainer.check_result(result)
-    if is_released and checked_result is result:  # It ran beside the upload.
-        durations_ms["self-check"] = 0
     with record_duration(durations_ms, "exclusions"):
         example_check.require_allowed_examples(np.frombuffer(result.example_ids, "<u8"), trainer)
-    durations_ms["slot"] = sum(durations_ms.values())
-    example_count = trainer.session.used_example_count - early_count
-    return durations_ms, example_count, head, checked_result
+    durations_ms["slot"] = sum(value for name, value in durations_ms.items() if name != BEFORE_SLOT)
+    return durations_ms, sum(map(len, batches)), head, checked_result
 
 
 def compute_rooflines_ms(weights, optimizer, precision, example_count):
@@ -164,17 +164,20 @@ def compute_rooflines_ms(weights, optimizer, precision, example_count):
     first, second = torch.ones(2, len(weights.parameters))
     pass_ms, hash_ms = measure_ms(lambda: first.add_(second)) / 3, measure_ms(weights.compute_hash)
     exact_ms, training_ms = map(measure_product_ms, (torch.float32, getattr(torch, precision)))
-    update_ms = {
-        "natural": 4 * METRIC_RANK * exact_ms,
-        "whitened-muon": 4 * (METRIC_RANK + CLIPPED_RANK) * exact_ms,
-    }.get(optimizer, 4 * pass_ms)
+    spans = weights.manifest.parameter_slices
+    share = 1 - spans[list_trailing_names(weights.manifest)[0]].start / len(weights.parameters)
+    if optimizer in ("natural", "whitened-muon"):
+        update_ms = 4 * METRIC_RANK * exact_ms
+    else:
+        share, update_ms = 1, 4 * pass_ms
     token_count = example_count * ((IMAGE_SIZE // 14) ** 2 + 1)
     rooflines_ms = {
         "apply": 2 * pass_ms + hash_ms,
         "rebase": 4 * pass_ms,
-        "last step and update": 3 * token_count * training_ms + 3 * pass_ms + update_ms,
-        "encode": 3 * pass_ms + hash_ms,
-        "self-check": 2 * METRIC_RANK * exact_ms,
+        "last step and update": (1 + 2 * share) * token_count * training_ms
+        + share * (3 * pass_ms + update_ms),
+        "encode": (2 + share) * pass_ms + hash_ms,
+        "self-check": share * 2 * METRIC_RANK * exact_ms,
         "exclusions": 0,
     }
     return rooflines_ms | {"slot": sum(rooflines_ms.values())}
@@ -232,13 +235,15 @@ def run_benchmark(
                     samples[name].append(duration_ms)
             click.echo(
                 f"{optimizer} on {trainer.runner.training_backend}, {len(os.sched_getaffinity(0))} "
-                f"cores, {example_count} examples in the slot, {len(result.segments[0])} bytes"
+                f"cores, {example_count} examples in the slot, "
+                f"{' + '.join(str(len(item)) for item in result.segments)} bytes"
             )
             rooflines_ms = compute_rooflines_ms(weights, optimizer, precision, example_count)
             for name, values in samples.items():
                 click.echo(
                     f"  {name:22}{statistics.median(values):6.0f} "
-                    f"({min(values):.0f} to {max(values):.0f}), roofline {rooflines_ms[name]:.0f}"
+                    f"({min(values):.0f} to {max(values):.0f})"
+                    + (f", roofline {rooflines_ms[name]:.0f}" if name in rooflines_ms else "")
                 )
 
 

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from mirelay.contributor import effects
 from mirelay.contributor.pacing import MIN_BYTE_SHARE, MIN_STEP_COUNT
-from mirelay.contributor.submission import SelfCheckError
+from mirelay.contributor.submission import EncodedTurn, SelfCheckError
 from mirelay.contributor.turn_machine import StopMode
 from mirelay.protocol.api import DRAW_SIZE, QueueState, SlotState
 from mirelay.protocol.commands import WithdrawalCause
@@ -197,29 +197,42 @@ def test_frozen_layers_are_computed_between_the_draw_and_the_turn():
     assert device.find_effect(effects.FillCache) is None
 
 
-@pytest.mark.parametrize(("step_ms", "is_split"), [(1000, True), (100, False)])
-def test_member_runs_most_of_a_long_last_step_before_it_requests_a_slot(step_ms, is_split):
-    device = Device(max_step_count=18, can_split_step=True, step_ms=step_ms)
+def create_split_device(*, has_first_segment=True):
+    device = Device(max_step_count=18, can_split_step=True)
     device.follow_version()
-    assert (device.find_effect(effects.RunPartialStep) is not None) == is_split
-    assert (device.create_presence().progress < 1) == is_split
-    if is_split:
-        device.follow_version(1)
-        assert device.find_effect(effects.RebaseSession) is None
-        device.finish_effect(effects.RunPartialStep)
+    device.follow_version(1)
+    assert device.find_effect(effects.RebaseSession) is None
+    device.finish_effect(effects.RunPartialStep)
     device.follow_version(2)
-    assert device.find_effect(effects.RunPartialStep) is None
+    assert device.create_presence().progress < 1
+    device.finish_effect(effects.EncodeFirstSegment, has_first_segment)
+    device.run_effects()
     assert device.create_presence().progress == 1
-    device.follow_version(3, SlotState.PREPARE)
+    return device
+
+
+@pytest.mark.parametrize("has_first_segment", [False, True])
+def test_first_segment_is_uploaded_before_the_head_is_downloaded(has_first_segment):
+    device = create_split_device(has_first_segment=has_first_segment)
+    device.receive_head(3, SlotState.PREPARE)
+    assert device.find_effect(effects.UploadFirstSegment) is None
+    device.receive_head(3, SlotState.SUBMIT)
+    assert device.find_effect(effects.ObtainVersion)
+    assert (device.find_effect(effects.UploadFirstSegment) is not None) == has_first_segment
+    device.run_effects()
     assert device.step_versions == [0] * 17 + [3]
-    assert device.find_effect(effects.EncodeResult)
+    device.finish_effect(effects.EncodeResult, EncodedTurn(1, "hash 3", (), "", b""))
+    if has_first_segment:
+        assert device.find_effect(effects.UploadResult) is None
+        device.finish_effect(effects.UploadFirstSegment)
+    assert device.find_effect(effects.UploadResult)
+    assert device.find_effect(effects.UploadFirstSegment) is None
 
 
-def test_slower_member_leaves_fewer_examples_for_its_slot():
-    shares = []
-    for step_ms in (400, 2000):
-        device = Device(max_step_count=2, can_split_step=True, step_ms=step_ms)
-        device.follow_version()
-        shares.append(device.find_effect(effects.RunPartialStep).remaining_share)
-    assert shares[0] == pytest.approx(5 * shares[1])
-    assert shares[0] < 1 / 4
+def test_overtaken_member_uploads_its_first_segment_again_in_its_next_slot():
+    device = create_split_device()
+    device.follow_version(3, SlotState.SUBMIT)
+    device.receive_head(4)
+    assert device.find_effect(effects.UploadFirstSegment) is None
+    device.receive_head(5, SlotState.SUBMIT)
+    assert device.find_effect(effects.UploadFirstSegment).turn.parent_version == 5

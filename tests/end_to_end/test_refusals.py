@@ -206,8 +206,8 @@ async def test_internal_port_requires_a_certificate_with_the_right_role(start_ne
     assert response.decode_error().code is ErrorCode.UNAUTHORIZED
 
 
-async def test_submission_has_one_segment(probe):
+async def test_submission_has_at_most_two_segments(probe):
     submission = await probe.holder.upload_turn(probe.turn)
-    padded = msgspec.structs.replace(submission, segments=2 * submission.segments)
+    padded = msgspec.structs.replace(submission, segments=3 * submission.segments)
     message = probe.sign(probe.holder.key, padded)
-    await probe.check_request(ErrorCode.REQUEST_TOO_LARGE, "2 segments", message)
+    await probe.check_request(ErrorCode.REQUEST_TOO_LARGE, "3 segments", message)

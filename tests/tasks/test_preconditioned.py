@@ -1,5 +1,6 @@
 """The preconditioned optimizers in a training session."""
 
+import itertools
 from unittest import mock
 
 import numpy as np
@@ -7,6 +8,7 @@ import pytest
 import torch
 from msgspec.structs import replace
 
+from mirelay.contributor.segment_split import list_trailing_names
 from mirelay.tasks.compute.backend import Backend
 from mirelay.tasks.metric.measurement import measure_metric
 from mirelay.tasks.metric.settings import MetricSettings
@@ -80,24 +82,52 @@ def test_turn_reads_each_example_once_in_equal_batches(example_count):
     assert np.ptp([len(batch) for batch in batches]) <= 1
 
 
-@pytest.mark.parametrize(
-    ("example_count", "expected_sizes"), [(96, [32, 32, 24, 8]), (5, [3, 2]), (3, [3])]
-)
-def test_split_step_has_the_result_of_a_whole_one(example_count, expected_sizes):
-    network, indices = Network(batch_size=32), np.arange(example_count)
-    expected = network.train_turn(indices)
+def start_split_session(network, example_count):
+    indices = np.arange(example_count)
     arguments = network.runner, network.recipe, network.weights, DATASET, indices
-    with (
-        start_recipe_session(*arguments, seed=0, metric=network.metric) as session,
-        mock.patch.object(DATASET, "load_batch", wraps=DATASET.load_batch) as load_batch,
-    ):
-        for _ in range(network.recipe.count_max_steps(example_count) - 1):
-            run_recipe_step(session, network.recipe, 0)
-        session.run_partial_step(1 / 4)
+    session = start_recipe_session(*arguments, seed=0, metric=network.metric)
+    for _ in range(network.recipe.count_max_steps(example_count) - 1):
         run_recipe_step(session, network.recipe, 0)
-        actual = session.get_live_weights()
+    session.run_partial_step(list_trailing_names(network.weights.manifest))
+    return session
+
+
+@pytest.mark.parametrize(
+    ("example_count", "expected_sizes"), [(96, [32, 32, 30, 2, 2]), (5, [3, 2, 2]), (3, [3, 3])]
+)
+def test_split_step_has_the_direction_of_a_whole_one(example_count, expected_sizes):
+    network = Network(batch_size=32, learning_rate=1e-3)
+    expected = network.train_turn(np.arange(example_count)).parameters - network.weights.parameters
+    with (
+        mock.patch.object(DATASET, "load_batch", wraps=DATASET.load_batch) as load_batch,
+        start_split_session(network, example_count) as session,
+    ):
+        run_recipe_step(session, network.recipe, 0)
+        actual = session.get_live_weights().parameters - network.weights.parameters
+        assert session.used_example_count == example_count
     assert [len(call.args[0]) for call in load_batch.call_args_list] == expected_sizes
-    np.testing.assert_allclose(actual.parameters, expected.parameters, atol=1e-5)
+    assert actual @ expected / np.linalg.norm(actual) / np.linalg.norm(expected) > 0.99
+
+
+def test_last_step_replaces_the_previous_one_and_changes_only_trailing_parameters():
+    network = Network(batch_size=32)
+    manifest, head = network.weights.manifest, network.train_turn(np.arange(200, 296))
+    start = manifest.parameter_slices[list_trailing_names(manifest)[0]].start
+
+    def compute_delta(parents):
+        with start_split_session(network, 96) as session:
+            for old, new in itertools.pairwise([network.weights, *parents]):
+                session.rebase(old, new, 1.0)
+                run_recipe_step(session, network.recipe, 0)
+            return (
+                session.get_live_weights().parameters - [network.weights, *parents][-1].parameters
+            )
+
+    before, after = compute_delta([]), compute_delta([head])
+    assert start > 0
+    np.testing.assert_allclose(after[:start], before[:start], atol=1e-6)
+    assert np.abs(after[start:] - before[start:]).max() > 1e-4
+    np.testing.assert_allclose(compute_delta([network.weights, head]), after, atol=1e-6)
 
 
 def test_interrupted_turn_keeps_its_accumulated_gradient():
@@ -177,7 +207,9 @@ def test_update_count_is_the_nearest_to_the_collection_size(example_count, expec
     assert step.call_count - 1 == expected  # Reading the weights makes one more call.
 
 
-@pytest.mark.parametrize(("has_batch_norm", "expected_sizes"), [(False, [30, 2]), (True, [24, 8])])
+@pytest.mark.parametrize(
+    ("has_batch_norm", "expected_sizes"), [(False, [30, 2, 2]), (True, [24, 8, 8])]
+)
 def test_split_step_leaves_enough_examples_for_batch_statistics(has_batch_norm, expected_sizes):
     network = Network(batch_size=32)
     arguments = network.runner, network.recipe, network.weights, DATASET, np.arange(32)
@@ -187,7 +219,7 @@ def test_split_step_leaves_enough_examples_for_batch_statistics(has_batch_norm, 
     ):
         session._model.norm = torch.nn.BatchNorm1d(1, affine=False, track_running_stats=False)
         session._model.norm.train(has_batch_norm)
-        session.run_partial_step(0.01)
+        session.run_partial_step([])
         del session._model.norm
         session.run_step()
     assert [len(call.args[0]) for call in load_batch.call_args_list] == expected_sizes

@@ -5,6 +5,8 @@ The nearest replica holds the request, and answers when it learns of the accepta
 
 import asyncio
 import time
+from collections.abc import Sequence
+from itertools import accumulate, pairwise
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.transfers import MAX_DOWNLOAD_CHUNK_BYTES, describe_blob
@@ -33,17 +35,23 @@ class NextSegment:
         self._version, self._task = parent.version + 1, None
         self._is_needed, self._retry_time = False, 0.0
         # These need a download in chunks.
-        is_large = any(2 * blob.size_bytes > MAX_DOWNLOAD_CHUNK_BYTES for blob in parent.segments)
+        is_large = 2 * sum(blob.size_bytes for blob in parent.segments) > MAX_DOWNLOAD_CHUNK_BYTES
         if not is_large and self._client.link.downlink.max_bytes_per_s is None:
             self._task = self._client.start_task(self._wait_for_segment(self._version))
 
-    async def take_segment(self, version: int, blob: BlobReference) -> bytes | None:
-        """Return the verified content of `blob`, or None if it does not arrive in time."""
+    async def take_segments(self, version: int, blobs: Sequence[BlobReference]) -> list[bytes]:
+        """Return the verified contents of `blobs`, or none if they do not arrive in time."""
+        offsets = [0, *accumulate(blob.size_bytes for blob in blobs)]
+        content = await self._take_content(version, offsets[-1]) or b""
+        segments = [content[start:stop] for start, stop in pairwise(offsets)]
+        return segments if list(map(describe_blob, segments)) == list(blobs) else []
+
+    async def _take_content(self, version: int, size_bytes: int) -> bytes | None:
         if (task := self._task) is None or version != self._version:
             return None
         self._task, self._is_needed, start_time = None, True, time.monotonic()
-        bytes_per_s = self._client.link.downlink.bytes_per_s or blob.size_bytes or 1
-        end_time = start_time + DURATION_FACTOR * blob.size_bytes / bytes_per_s + MARGIN_S
+        bytes_per_s = self._client.link.downlink.bytes_per_s or size_bytes or 1
+        end_time = start_time + DURATION_FACTOR * size_bytes / bytes_per_s + MARGIN_S
         try:
             if start_time < self._retry_time:
                 return None
@@ -54,8 +62,7 @@ class NextSegment:
                 await asyncio.wait([task], timeout=timeout_s)
         finally:
             task.cancel()
-        content = None if task.cancelled() else task.result()
-        return content if content is not None and describe_blob(content) == blob else None
+        return None if task.cancelled() else task.result()
 
     async def _wait_for_segment(self, version: int) -> bytes | None:
         def record_progress(byte_count: int) -> None:

@@ -299,17 +299,13 @@ class WeightsSynchronizer:
     async def _download_segments(
         self, version: int, references: Sequence[BlobReference], is_mirrored: bool = False
     ) -> list[bytes]:
-        await self._evict_files(
-            {self._get_segment_path(version, blob): blob.size_bytes for blob in references}
-        )
-        if len(references) == 1 and (
-            content := await self._next_segment.take_segment(version, references[0])
-        ):
-            path = self._get_segment_path(version, references[0])
+        blobs = {self._get_segment_path(version, blob): blob for blob in references}
+        await self._evict_files({path: blob.size_bytes for path, blob in blobs.items()})
+        segments = await self._next_segment.take_segments(version, references)
+        for path, content in zip(blobs, segments, strict=False):
             with attribute_full_disk(path):
                 await asyncio.to_thread(path.write_bytes, content)
-            return [content]
-        return [
+        return segments or [
             await download_blob(
                 self._client, blob, self._get_segment_path(version, blob), is_mirrored=is_mirrored
             )

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections import deque
 from collections.abc import Callable, Coroutine
 from dataclasses import replace
 from typing import Any
@@ -13,7 +14,7 @@ from mirelay.client.link import RateMeter
 from mirelay.client.replica_selector import FORWARDING_S, ReplicaSelector
 from mirelay.client.transport import AttemptError, Transport
 from mirelay.client.upload_stream import DURATION_FACTOR, MARGIN_S, QUEUEING_DELAY_S, UploadStream
-from mirelay.protocol.api import UNREACHABLE_HEADER, UploadStatus
+from mirelay.protocol.api import MAX_NEW_SEGMENT_COUNT, UNREACHABLE_HEADER, UploadStatus
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.types import T
@@ -31,7 +32,7 @@ class UploadRouter:
         self._uplink = uplink
         self._follower_id = 0  # It was faster than the leader. Valid until the time below.
         self._forwarding_end_time = 0.0
-        self._streamed_declaration: SignedMessage | None = None
+        self._streamed_uploads = deque[SignedMessage](maxlen=MAX_NEW_SEGMENT_COUNT)
         self._stream_task: asyncio.Task[int] | None = None
 
     @property
@@ -50,7 +51,7 @@ class UploadRouter:
         awaits_storage: bool,
     ) -> int:
         """Return the offset at which `send_chunk` must continue. A segment is streamed once."""
-        leader_id, is_repeated = self._selector.leader_id, declaration == self._streamed_declaration
+        leader_id, is_repeated = self._selector.leader_id, declaration in self._streamed_uploads
         is_forwarded = (
             self._selector.unreachable_id is not None
             or time.monotonic() < self._forwarding_end_time
@@ -62,7 +63,7 @@ class UploadRouter:
         stream = UploadStream(
             self._transport, leader_id, channel.round_trip_s or MARGIN_S, self._uplink, create_call
         )
-        self._streamed_declaration = declaration
+        self._streamed_uploads.append(declaration)
         task = self._transport.connections.start_task(stream.send_segment(segment, on_progress))
         self._stream_task = task
         task.add_done_callback(lambda _: stream.is_sent.set())

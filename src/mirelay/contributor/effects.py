@@ -74,9 +74,17 @@ class RunStep(TurnEffect):
 
 
 class RunPartialStep(TurnEffect):
-    """Accumulate the gradient of most of the next step's batch. The weights do not change."""
+    """Train on the last batch, except for one small step, which each `RunStep` then repeats."""
 
-    remaining_share: float  # Of that batch.
+
+class EncodeFirstSegment(TurnEffect):
+    """Result: whether all later results start with that segment, or a `SelfCheckError`."""
+
+    byte_share: float
+
+
+class UploadFirstSegment(TurnEffect):
+    """The next `UploadResult` omits it."""
 
 
 class RebaseSession(TurnEffect):

@@ -7,7 +7,7 @@ import itertools
 import logging
 import math
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Any
 
 from msgspec import UNSET
@@ -44,6 +44,7 @@ from mirelay.protocol.commands import SubmitTurn, WithdrawalCause, WithdrawTurn
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.records import Turn
 from mirelay.weights.model_weights import Weights
+from mirelay.weights.segment import link_segments
 
 _SIGN_OFF_TIMEOUT_S = 3.0
 _STOP_REPLY_TIMEOUT_MS = 30_000  # A stop does not wait for the end of a longer outage.
@@ -90,6 +91,7 @@ class Contributor(Worker):
         self._trained_version: int | None = None  # The base of the last successful step.
         self._has_failed_step = False
         self._saved_hash: str | None = None  # Of the session's newest checked result.
+        self._sent_segments: tuple[bytes, ...] = ()  # Of the next result.
         self._max_hold_s = math.inf
 
     async def run(self, turn_count: int | None = None, max_deposit: int | None = None) -> None:
@@ -183,9 +185,12 @@ class Contributor(Worker):
         if await self._run_training(self.trainer.run_step, self._trained_version == version):
             self._trained_version = version
 
-    async def run_partial_step(self, remaining_share: float) -> None:
-        session = self.trainer.session
-        await self._run_training(lambda: session.run_partial_step(remaining_share), True)
+    async def run_partial_step(self) -> None:
+        if await self._run_training(self.trainer.run_partial_step, True):
+            self._trained_version = None
+
+    async def encode_first_segment(self, byte_share: float) -> bool:
+        return await self.run_computation(lambda: self.trainer.encode_first_segment(byte_share))
 
     async def _run_training(self, function: Callable[[], None], is_optional: bool) -> bool:
         """Return False if a stop signal ended a task's child process, and earlier steps suffice."""
@@ -224,15 +229,27 @@ class Contributor(Worker):
     async def check_result(self, turn: Turn, result: EncodedTurn) -> EncodedTurn:
         return await self.run_computation(lambda: self.trainer.check_result(result))
 
+    async def upload_first_segment(self, turn: Turn) -> None:
+        if (first := self.trainer.first_segment) is not None:
+            manifest = self.trainer.runner.manifest
+            segments = link_segments(manifest, turn.parent_hash, turn.turn_id, [first.content])
+            await self._upload_segments(turn, segments, first.example_ids)
+            self._sent_segments = segments
+
     async def upload_result(self, turn: Turn, result: EncodedTurn) -> None:
+        sent_segments, self._sent_segments = self._sent_segments, ()  # A repetition sends all.
+        segments = [item for item in result.segments if item not in sent_segments]
+        await self._upload_segments(turn, segments, result.example_ids)
+
+    async def _upload_segments(self, turn: Turn, segments: Sequence[bytes], ids: bytes) -> None:
         async def upload_segments() -> None:
             def record_progress(stored_bytes: int) -> None:
                 self.upload_progress = stored_bytes, len(segment)
 
             if (await self.client.get_recipe(turn.recipe_revision)).epsilon is not None:
                 # The replica sees the delta, whatever becomes of the turn.
-                await self.run_computation(lambda: self.used_examples.add_ids(result.example_ids))
-            for segment in result.segments:
+                await self.run_computation(lambda: self.used_examples.add_ids(ids))
+            for segment in segments:
                 await upload_segment(
                     self.client,
                     self.key,
@@ -243,7 +260,7 @@ class Contributor(Worker):
                     awaits_storage=False,
                 )
 
-        await self.send_if_allowed(result.example_ids, upload_segments)
+        await self.send_if_allowed(ids, upload_segments)
 
     async def submit_result(self, turn: Turn, result: EncodedTurn) -> None:
         example_count = len(result.example_ids) // 8
@@ -280,7 +297,9 @@ class Contributor(Worker):
             effects.LoadResult: lambda: self._load_result(effect.turn),
             effects.StartSession: lambda: self.start_session(effect.turn),
             effects.RunStep: self.run_step,
-            effects.RunPartialStep: lambda: self.run_partial_step(effect.remaining_share),
+            effects.RunPartialStep: self.run_partial_step,
+            effects.EncodeFirstSegment: lambda: self.encode_first_segment(effect.byte_share),
+            effects.UploadFirstSegment: lambda: self.upload_first_segment(effect.turn),
             effects.RebaseSession: self.rebase_session,
             effects.EncodeResult: lambda: self._encode_and_check(effect.turn, effect.byte_share),
             effects.SaveResult: lambda: self._save_result(effect.turn, effect.result),

@@ -11,8 +11,6 @@ MAX_UPLOAD_SHARE = 1 / 2  # For the smallest segment, on the slowest supported u
 _UPLOAD_END_SHARE = 0.85  # The rest is for the submission, and for errors of the estimates.
 _MIN_UPLOAD_SHARE = 1 / 4  # Up to here, more bytes gain more than the chain loses by waiting.
 _MAX_OPTIONAL_STEP_SHARE = 1 / 4
-_MIN_SPLIT_STEP_MS = 200  # A shorter step gains too little from a smaller batch.
-_LAST_BATCH_MS = 50  # For its examples. The passes over the weights take about as long again.
 
 
 def count_min_turn_bytes(byte_count: int, fixed_byte_count: int) -> float:
@@ -47,7 +45,6 @@ class Pacer:
         self.budget = budget
         self.step_count = 0
         self.step_ms = budget.step_ms
-        self._partial_step_ms: float | None = None  # Of the step that has yet to be completed.
 
     @property
     def remaining_step_count(self) -> int:
@@ -67,22 +64,7 @@ class Pacer:
         is_short = self.step_ms <= _MAX_OPTIONAL_STEP_SHARE * self.budget.slot_ms
         return self.remaining_step_count > 1 and is_short
 
-    @property
-    def should_split_step(self) -> bool:
-        """Most of the last batch can run before the slot (journal/member-slot.md)."""
-        is_possible = self.budget.can_split_step and self._partial_step_ms is None
-        return is_possible and self.step_count > 0 and self.step_ms >= _MIN_SPLIT_STEP_MS
-
-    @property
-    def last_batch_share(self) -> float:
-        """Of a split step's examples, those that are left for the slot."""
-        return _LAST_BATCH_MS / self.step_ms
-
-    def record_partial_step(self, duration_ms: float) -> None:
-        self._partial_step_ms = duration_ms
-
     def record_step(self, duration_ms: float) -> None:
-        duration_ms, self._partial_step_ms = duration_ms + (self._partial_step_ms or 0), None
         self.step_count += 1
         self.step_ms += _STEP_SMOOTHING * (duration_ms - self.step_ms)
 

@@ -1,5 +1,6 @@
 """An encoded turn, kept on disk so that a restart can submit it without training again."""
 
+from collections.abc import Collection, Iterable
 from pathlib import Path
 from typing import Literal
 
@@ -13,7 +14,13 @@ from mirelay.protocol.types import BlobReference, Message
 from mirelay.storage.files import open_atomically
 from mirelay.validation.findings import Finding, ReasonCode
 from mirelay.weights.model_weights import Weights
-from mirelay.weights.segment import SegmentError, encode_turn
+from mirelay.weights.segment import (
+    SegmentError,
+    create_child,
+    encode_segment,
+    get_turn_byte_budget,
+    link_segments,
+)
 
 WRONG_LABELS_WARNING = (
     "Many labels look wrong: training made the model less certain. Check that each example has "
@@ -55,6 +62,28 @@ class EncodedTurn(Message, frozen=True):
         return tuple(map(describe_blob, self.segments))
 
 
+def encode_delta(
+    parent: HeldVersion, trained: Weights, byte_budget: int, omitted_names: Collection[str] = ()
+) -> bytes:
+    """Return a segment for `assemble_turn`."""
+    try:
+        return encode_segment(
+            parent.weights, parent.weights_hash, 0, trained, byte_budget, omitted_names
+        )
+    except SegmentError as error:
+        raise SelfCheckError(f"The trained weights cannot be encoded: {error}.") from error
+
+
+def assemble_turn(
+    turn_id: int, parent: HeldVersion, segments: Iterable[bytes], example_ids: bytes
+) -> tuple[EncodedTurn, Weights]:
+    """Return the turn, and the weights that it decodes to."""
+    segments = link_segments(parent.weights.manifest, parent.weights_hash, turn_id, segments)
+    child = create_child(parent.weights, segments, parent_hash=parent.weights_hash, turn_id=turn_id)
+    turn = EncodedTurn(turn_id, parent.weights_hash, segments, child.compute_hash(), example_ids)
+    return turn, child
+
+
 def create_encoded_turn(
     turn_id: int,
     parent: HeldVersion,
@@ -62,16 +91,8 @@ def create_encoded_turn(
     bits_per_parameter: float,
     example_ids: bytes,
 ) -> tuple[EncodedTurn, Weights]:
-    """Return the turn, and the weights that it decodes to."""
-    try:
-        segments, child = encode_turn(
-            parent.weights, parent.weights_hash, turn_id, trained, bits_per_parameter
-        )
-    except SegmentError as error:
-        raise SelfCheckError(f"The trained weights cannot be encoded: {error}.") from error
-    return EncodedTurn(
-        turn_id, parent.weights_hash, tuple(segments), child.compute_hash(), example_ids
-    ), child
+    byte_budget = get_turn_byte_budget(trained.manifest, bits_per_parameter)
+    return assemble_turn(turn_id, parent, [encode_delta(parent, trained, byte_budget)], example_ids)
 
 
 def save_encoded_turn(path: Path, turn: Turn, encoded: EncodedTurn) -> None:

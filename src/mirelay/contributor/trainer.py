@@ -8,7 +8,6 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import numpy as np
-from msgspec.structs import replace
 
 from mirelay.client.transfers import read_verified_blob
 from mirelay.contributor.copies import find_used_copies
@@ -21,12 +20,20 @@ from mirelay.contributor.data_stamps import (
 from mirelay.contributor.examples import ExampleOrder
 from mirelay.contributor.head_tracker import HeldVersion
 from mirelay.contributor.pacing import TurnBudget
+from mirelay.contributor.segment_split import (
+    FirstSegment,
+    can_split_delta,
+    list_trailing_names,
+    plan_segments,
+)
 from mirelay.contributor.spilling import trim_heap
 from mirelay.contributor.submission import (
     WRONG_LABELS_WARNING,
     EncodedTurn,
     SelfCheckError,
+    assemble_turn,
     create_encoded_turn,
+    encode_delta,
     explain_finding,
 )
 from mirelay.contributor.work import (
@@ -69,7 +76,6 @@ from mirelay.validation.public_limits import GateLimits, adapt_limits
 from mirelay.validation.turn_settings import load_turn_settings
 from mirelay.weights.model_weights import Weights
 from mirelay.weights.segment import (
-    create_child,
     get_minimum_segment_size,
     get_turn_byte_budget,
     rescale_segment,
@@ -89,6 +95,7 @@ class Trainer:
     recipe: RecipeSettings
     limits: GateLimits
     has_doubtful_labels = False  # According to the latest `check_result`.
+    first_segment: FirstSegment | None = None  # Every later result of the session has it.
     # These exist from `start_session` to `discard_turn`.
     session: TrainingSession
     base: HeldVersion  # On which the session started or was last rebased.
@@ -300,6 +307,9 @@ class Trainer:
         if self.session.step_count == 1:  # It hashes the whole backbone, which outlasts a slot.
             self.session.check_frozen_parameters()
 
+    def run_partial_step(self) -> None:
+        self.session.run_partial_step(list_trailing_names(self.runner.manifest))
+
     def rebase_session(self, head: HeldVersion) -> None:
         """Skipping versions gives the same weights as rebasing on each, with no step between."""
         old, self.base = self.base, head
@@ -312,45 +322,75 @@ class Trainer:
         """The result is valid until the next step or rebase."""
         return self.session.get_live_weights(checks_frozen_parameters=False)
 
+    def encode_first_segment(self, byte_share: float) -> bool:
+        """Encode and check what the last step does not change. Return False if that cannot help."""
+        manifest, bits, parent = self.runner.manifest, self._bits_per_parameter, self.base
+        is_final = self.session.has_partial_step and self.recipe.rebase_alpha == 1
+        if not (is_final and can_split_delta(manifest, bits)):
+            return False
+        trained, plans = self.get_trained_weights(), plan_segments(manifest, bits, byte_share)
+        trim_heap(trained)
+        segments = [encode_delta(parent, trained, *plan) for plan in plans]
+        result, self._child = assemble_turn(0, parent, segments, self._pack_used_ids())
+        result, _ = self._limit_result(result)
+        norm = self.metric.compute_delta_norm(parent.weights, self._child, plans[1].omitted_names)
+        del self._child
+        # Buffers from before and after the last step would reveal its examples' statistics.
+        content = rescale_segment(result.segments[0], 1, parent.weights)
+        self.first_segment = FirstSegment(content, norm, result.example_ids, plans[1])
+        return True
+
     def encode_result(self, turn_id: int, trained: Weights, byte_share: float) -> EncodedTurn:
         vars(self).pop("_child", None)  # The new one needs its memory.
         trim_heap(trained)
-        result, self._child = create_encoded_turn(
-            turn_id,
-            self.base,
-            trained,
-            byte_share * self._bits_per_parameter,
-            self._order.pack_ids(self.indices[: self.session.used_example_count]),
-        )
+        parent, ids = self.base, self._pack_used_ids()
+        if (first := self.first_segment) is None:
+            bits = byte_share * self._bits_per_parameter
+            result, self._child = create_encoded_turn(turn_id, parent, trained, bits, ids)
+        else:
+            segments = first.content, encode_delta(parent, trained, *first.next_plan)
+            result, self._child = assemble_turn(turn_id, parent, segments, ids)
         return result
+
+    def _pack_used_ids(self) -> bytes:
+        return self._order.pack_ids(self.indices[: self.session.used_example_count])
 
     def check_result(self, result: EncodedTurn) -> EncodedTurn:
         """Return `result`, or a smaller delta, which no public check of the gate can reject."""
+        result, self.has_doubtful_labels = self._limit_result(result)
+        if self.has_doubtful_labels:
+            _logger.warning(WRONG_LABELS_WARNING)
+        return result
+
+    def _limit_result(self, result: EncodedTurn) -> tuple[EncodedTurn, bool]:
+        """Also return whether the labels look wrong. `first_segment` may have been uploaded."""
         limits = adapt_limits(self.limits, self.recipe, self.base.version)
-        parent = self.base.weights
-        norm = self.metric.compute_delta_norm(parent, self._child)
-        factor = compute_clip_factor(limits, norm)
+        parent, first = self.base.weights, self.first_segment
+        fixed_norm, names = (
+            (first.norm, list_trailing_names(parent.manifest)) if first else (0, None)
+        )
+        free_norm, factor = self.metric.compute_delta_norm(parent, self._child, names), 1.0
+        norm = math.hypot(fixed_norm, free_norm)
+        if free_norm and (clipped_norm := compute_clip_factor(limits, norm) * norm) < norm:
+            factor = math.sqrt(max(clipped_norm**2 - fixed_norm**2, 0)) / free_norm
+            norm = max(clipped_norm, fixed_norm)
         if factor < 1 or any(
             change > limits.get_buffer_limit(name)
             for name, change in compute_buffer_changes(parent, self._child).items()
         ):
             _logger.info("The result is clipped, and its delta multiplied by %.3g.", factor)
             result = self._clip_result(result, limits, factor)
-        if finding := check_public_limits(limits, parent, self._child, factor * norm):
+        if finding := check_public_limits(limits, parent, self._child, norm):
             raise SelfCheckError(explain_finding(finding))
-        self.has_doubtful_labels = has_low_confidence(limits, parent, self._child, factor * norm)
-        if self.has_doubtful_labels:
-            _logger.warning(WRONG_LABELS_WARNING)
-        return result
+        return result, has_low_confidence(limits, parent, self._child, norm)
 
     def _clip_result(self, result: EncodedTurn, limits: GateLimits, factor: float) -> EncodedTurn:
-        parent, (segment,) = self.base.weights, result.segments
-        segments = (rescale_segment(segment, factor, clip_buffers(limits, parent, self._child)),)
-        del self._child  # The new one needs its memory.
-        self._child = create_child(
-            parent, segments, parent_hash=result.parent_hash, turn_id=result.turn_id
-        )
-        return replace(result, segments=segments, weights_hash=self._child.compute_hash())
+        child = clip_buffers(limits, self.base.weights, self._child)
+        segments, start = list(result.segments), int(self.first_segment is not None)
+        segments[start:] = [rescale_segment(item, factor, child) for item in segments[start:]]
+        del child, self._child  # The new one needs its memory.
+        result, self._child = assemble_turn(result.turn_id, self.base, segments, result.example_ids)
+        return result
 
     def verify_inputs(self) -> None:
         """A child of damaged weights, as from a spill file, would forfeit with `hash_mismatch`.
@@ -368,5 +408,5 @@ class Trainer:
     def discard_turn(self) -> None:
         if self.has_session:
             self.session.close()
-        for name in ("session", "base", "_child"):
+        for name in ("session", "base", "_child", "first_segment"):
             vars(self).pop(name, None)

@@ -26,6 +26,7 @@ _STEP_EFFECTS = (effects.RunStep, effects.RunPartialStep)
 _VERSION_READERS = (
     effects.StartSession,
     effects.RebaseSession,
+    effects.EncodeFirstSegment,
     effects.EncodeResult,
     effects.SaveResult,
 )
@@ -57,6 +58,9 @@ class TurnMachine:
         self._is_stopping = False
         self._is_trained = False
         self._is_ready = False  # It is trained, and has computed all that can precede a slot.
+        self._is_split = False  # Its partial step has run.
+        self._has_first_segment = False
+        self._first_upload_version: int | None = None  # On which that segment's upload started.
         self._base_version: int | None = None  # On which the session started or was last rebased.
         self._trained_version: int | None = None  # The base of the last step.
         self._step_start_ms = self._slot_start_ms = 0.0
@@ -105,7 +109,10 @@ class TurnMachine:
         self.turn, self.slot = turn, reply.slot
         if has_new_head:
             self._running.cancel_effects(
-                effects.LoadResult, effects.UploadResult, effects.SubmitResult
+                effects.LoadResult,
+                effects.UploadFirstSegment,
+                effects.UploadResult,
+                effects.SubmitResult,
             )
             self._result = self._saved_result = self._uploaded_result = None
             if self.phase in (Phase.ENCODING, Phase.DELIVERING):
@@ -136,8 +143,10 @@ class TurnMachine:
             case effects.RunStep() if self.pacer:
                 self.pacer.record_step(now_ms - self._step_start_ms)
                 self._trained_version = self._base_version
-            case effects.RunPartialStep() if self.pacer:
-                self.pacer.record_partial_step(now_ms - self._step_start_ms)
+            case effects.RunPartialStep():
+                self._is_split, self._trained_version = True, None
+            case effects.EncodeFirstSegment():
+                self._is_ready, self._has_first_segment = True, result
             case effects.EncodeResult() if self.phase is Phase.ENCODING:
                 self._result, self.phase = result, Phase.DELIVERING
             case effects.SaveResult():
@@ -165,7 +174,10 @@ class TurnMachine:
             self._time_share = max(self._time_share, elapsed_ms / self.pacer.budget.duration_ms)
             self._is_trained |= self.pacer.is_trained(elapsed_ms)
             self._is_trained |= self._is_stopping and self.can_deliver
-            self._is_ready |= self._is_trained and not self._should_split_step(self.pacer)
+            can_split = self.pacer.budget.can_split_step and self.pacer.step_count > 0
+            self._is_ready |= self._is_trained and (self._is_stopping or not can_split)
+        if self.phase in (Phase.TRAINING, Phase.ENCODING):
+            self._plan_first_upload()
         match self.phase:
             case Phase.LOADING:
                 start_effect(effects.LoadResult(turn))
@@ -181,40 +193,46 @@ class TurnMachine:
             case Phase.WITHDRAWING if self._withdrawal is not None:
                 start_effect(self._withdrawal)
 
-    def _should_split_step(self, pacer: Pacer) -> bool:
-        return pacer.should_split_step and not (pacer.should_train_while_ready or self._is_stopping)
+    def _plan_first_upload(self) -> None:
+        """It needs only the head's hash, so it hides the download and the last step."""
+        is_due = self._has_first_segment and self.slot is SlotState.SUBMIT
+        if is_due and self._first_upload_version != self.turn.parent_version:
+            self._first_upload_version = self.turn.parent_version
+            self._running.start_effect(effects.UploadFirstSegment(self.turn))
 
     def _plan_training(self, pacer: Pacer, now_ms: float) -> None:
-        head_version = self.turn.parent_version
-        if not self._is_trained:
-            should_train = True
+        head_version, start_effect = self.turn.parent_version, self._running.start_effect
+        should_train = not self._is_trained
+        if should_train:
+            pass
+        elif not self._is_ready:
+            start_effect(
+                effects.EncodeFirstSegment(self.turn, pacer.compute_byte_share(0))
+                if self._is_split
+                else effects.RunPartialStep(self.turn)
+            )
         elif self.slot is SlotState.NONE:
-            should_train = pacer.should_train_while_ready and not self._is_stopping
-            if self._should_split_step(pacer):
-                self._step_start_ms = now_ms
-                self._running.start_effect(
-                    effects.RunPartialStep(self.turn, pacer.last_batch_share)
-                )
-        elif self._base_version != head_version:
-            should_train = False
-        else:
+            is_complete = self._is_stopping or self._is_split
+            should_train = pacer.should_train_while_ready and not is_complete
+        elif self._base_version == head_version:
             should_train = (
                 self._trained_version != head_version
                 or pacer.step_count < pacer.budget.required_step_count
-                or (pacer.remaining_step_count == 1 and not self._is_stopping)
+                or (pacer.remaining_step_count == 1 and not (self._is_stopping or self._is_split))
             )
             if not should_train:
                 self.phase = Phase.ENCODING
                 byte_share = pacer.compute_byte_share(now_ms - self._slot_start_ms)
-                self._running.start_effect(effects.EncodeResult(self.turn, byte_share))
+                start_effect(effects.EncodeResult(self.turn, byte_share))
         if should_train:
             self._step_start_ms = now_ms
-            self._running.start_effect(effects.RunStep(self.turn))
+            start_effect(effects.RunStep(self.turn))
 
     def _plan_delivery(self, result: EncodedTurn, delay_ms: float) -> None:
         turn, start_effect = self.turn, self._running.start_effect
         # An early upload would often be overtaken, and two of them reveal the step between them.
-        if self._uploaded_result is not result and self.slot is SlotState.SUBMIT:
+        is_due = self.slot is SlotState.SUBMIT and self._uploaded_result is not result
+        if is_due and not self._running.has_effect(effects.UploadFirstSegment):
             start_effect(effects.UploadResult(turn, result, delay_ms=delay_ms))
         if self._saved_result is not result:
             start_effect(effects.SaveResult(turn, result))

@@ -25,6 +25,7 @@ UNREACHABLE_HEADER = "Mirelay-Unreachable"
 PRESENCE_PATH = "/v1/presence"
 REQUESTS_PATH = "/v1/requests"
 SEGMENTS_PATH = "/v1/segments"
+MAX_NEW_SEGMENT_COUNT = 2  # Of a submission. Earlier releases accepted more.
 # The routes that validators call on a replica's internal port.
 JOBS_PATH = "/internal/v1/jobs"
 PROBLEMS_PATH = "/internal/v1/problems"

@@ -104,6 +104,10 @@ def round_scale(scale: float) -> float:
     return _decode_scale(_encode_scale(scale))
 
 
+def encode_empty_chunk(chunk: Chunk) -> bytes:
+    return EMPTY_LAYERED_CHUNK[: _SCALE.size].ljust(chunk.minimum_byte_count, b"\0")
+
+
 def encode_dense_chunk(scale: float, codes: NDArray[np.int8]) -> bytes:
     return _encode_scale(scale) + codes.tobytes()
 

@@ -2,7 +2,7 @@
 
 import math
 import struct
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -12,6 +12,7 @@ from mirelay.weights.chunk_codec import (
     Chunk,
     ChunkError,
     apply_chunk,
+    encode_empty_chunk,
     list_chunks,
     map_chunks,
     read_chunk_length,
@@ -87,9 +88,17 @@ def encode_turn(
 
 
 def encode_segment(
-    parent: Weights, parent_hash: str, turn_id: int, trained: Weights, byte_budget: int
+    parent: Weights,
+    parent_hash: str,
+    turn_id: int,
+    trained: Weights,
+    byte_budget: int,
+    omitted_names: Collection[str] = (),
 ) -> bytes:
-    """Encode `trained - parent` as a turn's first segment, in at most `byte_budget` bytes."""
+    """Encode `trained - parent` as a turn's first segment, in at most `byte_budget` bytes.
+
+    It does not change the parameters `omitted_names`.
+    """
     header = _Header.create_first(manifest := parent.manifest, parent_hash, turn_id)
     if trained.manifest != manifest:
         raise SegmentError("trained has a different manifest than parent")
@@ -97,18 +106,36 @@ def encode_segment(
         raise SegmentError(
             f"byte_budget {byte_budget} is below the manifest's minimum of {minimum_size} bytes"
         )
-    buffers = _encode_buffers(trained)
+    buffers, chunks = _encode_buffers(trained), list_chunks(manifest)
+    selected = [chunk for chunk in chunks if chunk.tensor_name not in omitted_names]
     try:
-        payloads = quantize_chunks(
-            list_chunks(manifest), trained.parameters, parent.parameters, byte_budget - minimum_size
+        encoded = iter(
+            quantize_chunks(
+                selected, trained.parameters, parent.parameters, byte_budget - minimum_size
+            )
         )
     except NonFiniteResidualError as error:
         raise SegmentError(str(error)) from error
+    payloads = (
+        encode_empty_chunk(chunk) if chunk.tensor_name in omitted_names else next(encoded)
+        for chunk in chunks
+    )
     return b"".join([_HEADER.pack(*header), buffers, *payloads])
 
 
+def link_segments(
+    manifest: Manifest, parent_hash: str, turn_id: int, segments: Iterable[bytes]
+) -> tuple[bytes, ...]:
+    """Replace the headers, so that `segments` form the turn `turn_id` on `parent_hash`."""
+    header, linked = _Header.create_first(manifest, parent_hash, turn_id), []
+    for segment in segments:
+        linked.append(_HEADER.pack(*header) + memoryview(segment)[_HEADER.size :])
+        header = header.create_next(linked[-1])
+    return tuple(linked)
+
+
 def rescale_segment(segment: bytes, factor: float, child: Weights) -> bytes:
-    """Multiply the delta of a turn's only segment by `factor`, and take the buffers of `child`."""
+    """Multiply the delta of `segment` by `factor`, and take the buffers of `child`."""
     buffers = _encode_buffers(child)
     data = memoryview(segment)[_HEADER.size + len(buffers) :]
     payloads = _split_payloads(list_chunks(child.manifest), data)

@@ -20,6 +20,7 @@ from mirelay.replica.blobs.served_files import ServedFiles
 from mirelay.replica.routes.internal import get_caller_identity
 from mirelay.replica.routes.middleware import acquire_client_quota
 from mirelay.replica.runtime import ReplicaRuntime
+from mirelay.replica.serving.channel import FileRange
 from mirelay.replica.serving.downloads import Download, create_file_download
 from mirelay.replica.serving.http import CONNECTION, create_json_response, parse_integer, wait_until
 from mirelay.replica.serving.quotas import Quotas
@@ -126,11 +127,12 @@ class ReadApi:
             if connection := request.get(CONNECTION):
                 await connection.wait_for_dispatch()  # One entry ends all these requests at once.
         state = self._state
-        if version > state.head.version or len(segments := state.versions[version].segments) != 1:
+        if version > state.head.version or not (segments := state.versions[version].segments):
             raise RequestError(
-                ErrorCode.NOT_FOUND, f"Version {version} does not exist, or has no single segment."
+                ErrorCode.NOT_FOUND, f"Version {version} does not exist, or has no segment."
             )
-        return await self._create_blob_download(request, segments[0].hash)
+        files = [await self._get_blob_file(request, blob.hash) for blob in segments]
+        return create_file_download(request, *files)
 
     async def get_weights(self, request: web.Request) -> Download:
         """With a hash in its path, the response omits the tensors of the frozen blobs."""
@@ -172,9 +174,10 @@ class ReadApi:
 
     async def get_any_blob(self, request: web.Request) -> Download:
         """For operator processes. It also answers during recovery, since peers may need it."""
-        return await self._create_blob_download(request, request.match_info["hash"])
+        file = await self._get_blob_file(request, request.match_info["hash"])
+        return create_file_download(request, file)
 
-    async def _create_blob_download(self, request: web.Request, blob_hash: str) -> Download:
+    async def _get_blob_file(self, request: web.Request, blob_hash: str) -> FileRange:
         file = await self._files.find_blob_file(blob_hash)
         # A replica that catches up needs only the release index.
         if file is None and self._is_archived(blob_hash) and not _is_peer_request(request):
@@ -190,7 +193,7 @@ class ReadApi:
                 if has_conflict
                 else self._core.inventory.get_release_index(blob_hash),
             )
-        return create_file_download(request, file)
+        return file
 
     def _is_archived(self, blob_hash: str) -> bool:
         is_public = self._core.is_serving and blob_hash in self._state.public_blob_hashes

@@ -204,10 +204,11 @@ def _refuse_padding(message: SignedMessage, request: commands.Request) -> None:
 
 def _refuse_further_segments(request: commands.Request) -> None:
     """Each segment costs every decoder a pass over all weights, however few bytes it has."""
-    if isinstance(request, commands.SubmitTurn) and len(request.segments) > 1:
+    max_count = api.MAX_NEW_SEGMENT_COUNT
+    if isinstance(request, commands.SubmitTurn) and len(request.segments) > max_count:
         raise RequestError(
             ErrorCode.REQUEST_TOO_LARGE,
-            f"The submission has {len(request.segments)} segments. Encode the delta as one.",
+            f"The submission has {len(request.segments)} segments, and may have {max_count}.",
         )
 
 

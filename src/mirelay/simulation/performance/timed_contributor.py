@@ -4,7 +4,6 @@ import asyncio
 import dataclasses
 import time
 from collections.abc import Awaitable, Callable
-from functools import partial
 
 from msgspec.structs import replace
 
@@ -100,8 +99,8 @@ class TimedContributor(ActorContributor):
     async def run_step(self) -> None:
         await self._record_step(super().run_step, 1)
 
-    async def run_partial_step(self, remaining_share: float) -> None:
-        await self._record_step(partial(super().run_partial_step, remaining_share), 0)
+    async def run_partial_step(self) -> None:
+        await self._record_step(super().run_partial_step, 0)
 
     async def _record_step(self, run_step: Callable[[], Awaitable[None]], step_count: int) -> None:
         start_s = time.monotonic()

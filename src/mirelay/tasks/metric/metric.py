@@ -1,7 +1,7 @@
 """A Kronecker-factored inner product on all trained parameters of a model."""
 
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -109,21 +109,27 @@ class Metric:
             result[span] = self.tensors[spec.name].multiply_tensor(tensor, power).flatten()
         return result
 
-    def compute_delta_norm(self, parent: Weights, child: Weights) -> float:
+    def compute_delta_norm(
+        self, parent: Weights, child: Weights, names: Iterable[str] | None = None
+    ) -> float:
         """The delta of one tensor at a time stays in the cache, and needs no new pages."""
         start, end = from_dlpack(parent.parameters), from_dlpack(child.parameters)
-        return self._compute_norm(lambda span: end[span] - start[span])
+        return self._compute_norm(lambda span: end[span] - start[span], names)
 
     def compute_norm(self, vector: Tensor) -> float:
         return self._compute_norm(lambda span: vector[span])
 
-    def _compute_norm(self, read_values: Callable[[slice], Tensor]) -> float:
+    def _compute_norm(
+        self, read_values: Callable[[slice], Tensor], names: Iterable[str] | None = None
+    ) -> float:
         spans = self.manifest.parameter_slices
+        selected_names = set(spans if names is None else names)
         squares = (
             self.tensors[spec.name].compute_squared_norm(
                 read_values(spans[spec.name]).view(spec.shape)
             )
             for spec in self.manifest.get_specs(TensorRole.PARAMETER)
+            if spec.name in selected_names
         )
         return math.sqrt(sum(squares))
 

@@ -1,6 +1,7 @@
 """Polyak steps in a metric that all contributors share (journal/preconditioned-recipe.md)."""
 
 import math
+from collections.abc import Iterable
 
 import torch
 from torch import Tensor, nn
@@ -40,6 +41,8 @@ class PreconditionedOptimizer(Optimizer):
         super().__init__(list(self._metrics), {"lr": rate})
         self._steps_per_update, self._is_orthogonalized = steps_per_update, is_orthogonalized
         self._remaining_step_count, self._loss_sum = steps_per_update, 0.0
+        self._step_size = 0.0  # Of the newest update.
+        self._last_step: tuple[dict[Tensor, Tensor], float] = {}, 0.0  # Directions and size.
 
     def add_batch(self, mean_loss: float, *, is_partial: bool = False) -> None:
         """Call this after the backward pass of `mean_loss`. A partial batch completes no step."""
@@ -53,14 +56,35 @@ class PreconditionedOptimizer(Optimizer):
             self._remaining_step_count += self._steps_per_update
             self.step()
 
-    @torch.no_grad()
     def step(self, closure: None = None) -> None:  # type: ignore[override]
         """Apply and free the accumulated gradients, if there are any."""
+        directions, step_size = self._apply_update(self._metrics, self._is_orthogonalized, math.inf)
+        if directions:
+            self._step_size = step_size
+
+    def apply_last_step(self, parameters: Iterable[Tensor]) -> None:
+        """Add the gradients of `parameters` to the newest update, and free the others.
+
+        They get its step size, unless that would exceed their own Polyak step.
+        """
+        self._last_step = self._apply_update(parameters, False, self._step_size)
+        self.zero_grad()
+
+    @torch.no_grad()
+    def revert_last_step(self) -> None:
+        (directions, step_size), self._last_step = self._last_step, ({}, 0.0)
+        for parameter, direction in directions.items():
+            parameter.add_(direction, alpha=step_size)
+
+    @torch.no_grad()
+    def _apply_update(
+        self, parameters: Iterable[Tensor], is_orthogonalized: bool, max_step_size: float
+    ) -> tuple[dict[Tensor, Tensor], float]:
         directions, slope = {}, 0.0
-        for parameter, metric in self._metrics.items():
+        for parameter in parameters:
             if parameter.grad is not None:
-                gradient = parameter.grad.to_dense()
-                if self._is_orthogonalized and gradient.ndim > 1 and gradient.numel():
+                metric, gradient = self._metrics[parameter], parameter.grad.to_dense()
+                if is_orthogonalized and gradient.ndim > 1 and gradient.numel():
                     direction, factor, tensor_slope = _compute_clipped_direction(metric, gradient)
                 else:
                     direction, factor = metric.multiply_tensor(gradient, -1), 1.0
@@ -70,11 +94,13 @@ class PreconditionedOptimizer(Optimizer):
                 directions[parameter] = torch.mul(direction, factor, out=gradient)
                 parameter.grad = None
         step_size = self.param_groups[0]["lr"] * self._loss_sum / slope if slope else 0.0
+        step_size = min(step_size, max_step_size)
         if abs(step_size) > _MAX_STEP_SIZE:  # torch would raise. The self-check finds the result.
             step_size = math.inf
         for parameter, direction in directions.items():
             parameter.sub_(direction, alpha=step_size)
         self._loss_sum = 0.0
+        return directions, step_size
 
 
 def _compute_clipped_direction(

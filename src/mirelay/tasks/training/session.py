@@ -3,9 +3,9 @@
 import functools
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import AbstractContextManager, ExitStack, nullcontext
-from typing import Self
+from typing import NamedTuple, Self
 
 import numpy as np
 import torch
@@ -40,8 +40,8 @@ _MAX_EARLY_UPDATE_COUNT = 16  # Each call of the optimizer iterates over all par
 # For a smaller model, time is scarcer than memory.
 _MIN_RECOMPUTING_PARAMETER_COUNT = 1 << 26
 
-_MIN_REMAINDER_COUNT = 2  # Batch statistics need two examples.
-_MIN_BATCH_NORM_SHARE = 1 / 4  # The remainder alone updates the version's running statistics.
+_LAST_EXAMPLE_COUNT = 2  # Batch statistics need two examples.
+_BATCH_NORM_SHARE = 1 / 4  # Of a batch. The last step alone updates the running statistics.
 
 # Past either limit within one step, the weights or most of the data cause the non-finite losses.
 _MAX_BATCH_ATTEMPT_COUNT = 16
@@ -57,6 +57,12 @@ class _NonFiniteLossError(Exception):
 
 class _NonFiniteGradientError(Exception):
     pass
+
+
+class _LastStep(NamedTuple):
+    indices: Indices
+    batch_share: float
+    parameters: list[nn.Parameter]  # The trailing ones, which it trains.
 
 
 class TrainingSession:
@@ -86,7 +92,7 @@ class TrainingSession:
         self._batch_loss = 0.0
         self._batch_share = 1.0  # Of the step's examples.
         self._is_partial = False
-        self._remainder: tuple[int, float] | None = None  # Of a split step: its size and share.
+        self._last_step: _LastStep | None = None
         self.skipped_indices: set[int] = set()
         self._requires_finite_losses, self._is_dry_run = True, False
         self._dataset, self._indices, self._batch_size = dataset, indices, batch_size
@@ -136,6 +142,10 @@ class TrainingSession:
         """The session has read only this many leading entries of its indices."""
         return min(len(self._indices), self._read_count)
 
+    @property
+    def has_partial_step(self) -> bool:
+        return self._last_step is not None
+
     def run_step(self, rate_factor: float = 1.0) -> None:
         """Train on the next batch, at `rate_factor` times the optimizer's initial rates.
 
@@ -146,33 +156,50 @@ class TrainingSession:
         for group, peak_rate in zip(optimizer.param_groups, self._peak_rates, strict=True):
             group["lr"] = peak_rate * rate_factor
         self.step_count += 1
-        remainder, self._remainder = self._remainder, None
-        self._train_examples(*remainder or (self._count_batch_examples(), 1.0), is_partial=False)
+        if (step := self._last_step) and isinstance(optimizer, PreconditionedOptimizer):
+            optimizer.revert_last_step()
+            self._train_examples(step.indices, step.batch_share, is_partial=True)
+            optimizer.apply_last_step(step.parameters)
+            return
+        self._train_examples(self._take_indices(self._count_batch_examples()), 1, is_partial=False)
         if self._is_saving_memory and self.step_count == 1:
             release_freed_memory()  # The new optimizer state has fragmented the heap.
 
-    def run_partial_step(self, remaining_share: float) -> None:
-        """Accumulate the next batch's gradient, but leave `remaining_share` of it to `run_step`.
+    def run_partial_step(self, trailing_names: Iterable[str]) -> None:
+        """Complete the training of a `PreconditionedOptimizer`, except for one small last step.
 
-        It needs a `PreconditionedOptimizer`, and does not change the result of that step.
+        That step adds the gradient of the last examples to the parameters `trailing_names`. Each
+        later `run_step` replaces it, and changes no other parameter (journal/member-slot.md).
         """
+        count, last_count = self._count_batch_examples(), _LAST_EXAMPLE_COUNT
         if any(isinstance(item, _BatchNorm) and item.training for item in self._model.modules()):
-            remaining_share = max(remaining_share, _MIN_BATCH_NORM_SHARE)
-        count = self._count_batch_examples()
-        remaining_count = max(int(remaining_share * count), _MIN_REMAINDER_COUNT)
-        if self._remainder is None and count >= 2 * remaining_count:
-            share = remaining_count / count
-            self._train_examples(count - remaining_count, 1 - share, is_partial=True)
-            self._remainder = remaining_count, share
+            last_count = max(int(_BATCH_NORM_SHARE * count), last_count)
+        if count < 2 * last_count:
+            last_count = count
+        else:
+            indices = self._take_indices(count - last_count)
+            self._train_examples(indices, 1 - last_count / count, is_partial=True)
+        parameters = list(map(self._model.get_parameter, trailing_names))
+        step = _LastStep(self._take_indices(last_count), last_count / count, parameters)
+        gradients = [parameter.grad for parameter in parameters]
+        for parameter in parameters:
+            parameter.grad = None
+        self._train_examples(step.indices, step.batch_share, is_partial=True)
+        for parameter, gradient in zip(parameters, gradients, strict=True):
+            parameter.grad = gradient
+        self._apply_pending_gradients()
+        self._last_step = step
 
     def rebase(self, old: Weights, new: Weights, alpha: float) -> None:
         """Set the parameters to `new + alpha * (parameters - old)`, and take the buffers of `new`.
 
         The optimizer state is unchanged. The session keeps no reference to either argument.
         """
-        weights, _ = self._get_state()
+        weights, optimizer = self._get_state()
         for version in (old, new):
             check_manifest(version, weights.manifest)
+        if isinstance(optimizer, PreconditionedOptimizer):
+            optimizer.revert_last_step()
         rebase_model(self._model, old, new, alpha)
 
     def get_live_weights(self, *, checks_frozen_parameters: bool = True) -> Weights:
@@ -206,9 +233,8 @@ class TrainingSession:
         # Equal batches read each example once.
         return math.ceil(unread_count / math.ceil(unread_count / self._batch_size))
 
-    def _train_examples(self, count: int, batch_share: float, *, is_partial: bool) -> None:
+    def _train_examples(self, indices: Indices, batch_share: float, *, is_partial: bool) -> None:
         self._batch_share, self._is_partial = batch_share, is_partial
-        indices = self._take_indices(count)
         if not self._train_finite_batch(indices):
             self._requires_finite_losses = False
             self._train_batch(indices)
@@ -316,7 +342,6 @@ class TrainingSession:
         weights, optimizer = self._get_state()
         if isinstance(optimizer, PreconditionedOptimizer):
             optimizer.step()
-            self._remainder = None  # It is too small for an update of its own.
         return weights
 
     def _get_state(self) -> tuple[Weights, Optimizer]:
