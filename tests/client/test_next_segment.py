@@ -45,6 +45,28 @@ async def test_only_an_intact_early_segment_replaces_the_download(
     )
 
 
+async def test_device_that_lags_downloads_a_bounded_number_of_versions_ahead(
+    mock, client, synchronizer, monkeypatch
+):
+    async def serve_segments(request, handler):
+        if not request.path.endswith("/segment"):
+            return await handler(request)
+        (blob,) = mock.versions[int(request.path.split("/")[-2])].segments
+        return web.Response(body=mock.blobs[blob.hash])
+
+    monkeypatch.setattr("mirelay.client.next_segment._SILENCE_TIMEOUT_S", TIMEOUT_S)
+    monkeypatch.setattr("mirelay.client.next_segment.MARGIN_S", TIMEOUT_S)
+    mock.append_turns(15)
+    mock.intercept_all(serve_segments)
+    client.retry_policy.record_presence_reply(REPLY)
+    await synchronizer.get_weights(1)
+    await wait_until(lambda: asyncio.sleep(0, mock.list_requests("/5/segment")))
+    await synchronizer._next_segments._tasks[5]
+    assert list(synchronizer._next_segments._tasks) == [2, 3, 4, 5]
+    for version in (3, 10):
+        assert await check_version(mock, synchronizer, version) == (set(), 0)
+
+
 async def test_client_without_a_call_requests_no_early_segment(mock, synchronizer):
     mock.append_turns(2)
     for version in (1, 2):

@@ -16,6 +16,7 @@ from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.tokens import Invite
 from tests.client.mock_network import REPLICA_ID, create_json_response, withhold_response
 from tests.support.client.slow_paths import DATA, KEY, REPLY, TIMEOUT_S, limit_rate, start_stream
+from tests.support.waiting import wait_until
 
 
 def create_presence():
@@ -213,6 +214,34 @@ async def test_late_poll_moves_later_writes_to_a_follower(
     await client.get_byte_range(f"/v1/blobs/{mock.add_blob(DATA).hash}", 0, 10, 0)
     await asyncio.wait_for(client.submit_request(KEY, JoinQueue()), TIMEOUT_S)
     assert mock.list_requests("/v1/requests")[-1].replica_id != 0
+
+
+@pytest.mark.parametrize("has_recovered", [False, True])
+async def test_writes_return_to_a_leader_that_answers_again(
+    mock, client, monkeypatch, has_recovered
+):
+    """F2253"""
+    monkeypatch.setattr(poll_router, "HEDGE_DELAY_S", TIMEOUT_S)
+    await client.submit_request(KEY, JoinQueue())
+    client._selector.start_forwarding(0, 1)
+    direct_polls, is_forwarded = [], asyncio.Event()
+
+    async def forward_or_refuse(request, handler):
+        if request[REPLICA_ID] == 0:
+            direct_polls.append(request)
+            await is_forwarded.wait()
+            if not has_recovered:
+                await withhold_response(request, handler)
+            raise RequestError(ErrorCode.STALE_SEQUENCE, "Overtaken.")
+        return await answer_poll(request, handler)
+
+    mock.intercept_all(forward_or_refuse)
+    for _ in range(2):
+        await client.send_presence(KEY, create_presence, reconnect_delay_s=3600)
+    is_forwarded.set()
+    expected = (2, 0) if has_recovered else (1, 1)
+    await wait_until(lambda: asyncio.sleep(0, (len(direct_polls), client.leader_id) == expected))
+    assert (client._selector.unreachable_id is None) == has_recovered
 
 
 async def test_poll_that_its_copy_overtook_is_no_error(mock, client, monkeypatch):

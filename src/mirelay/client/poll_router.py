@@ -42,10 +42,31 @@ class PollRouter:
         self, call: _Poll, timeout_s: float | None, reconnect_delay_s: float, max_hold_s: float
     ) -> PresenceReply:
         """A poll is late after `reconnect_delay_s`, and may be late after `max_hold_s`."""
+        if (leader_id := self._selector.take_route_check()) is not None and call.create_request:
+            request = call.create_request()  # It is older than `call`, and cannot overtake that.
+            copy = replace(self._immediate_call, create_request=lambda: request)
+            self._transport.connections.start_task(self._check_direct_route(copy, leader_id))
         executions = [self._execute_poll(call, timeout_s), self._reconnect(reconnect_delay_s)]
         if max_hold_s < reconnect_delay_s:
             executions.append(self._end_hold(max_hold_s))
         return await run_until_first_exit(*executions)
+
+    async def _check_direct_route(self, call: _Poll, leader_id: int) -> None:
+        """A near follower also wins a race by its handshake alone, as after a stall of this device.
+
+        So the first copy opens a connection, and the second is timed.
+        """
+        for timeout_s in (SILENCE_TIMEOUT_S, HEDGE_DELAY_S):
+            try:
+                async with asyncio.timeout(timeout_s):
+                    await self._transport.send_attempt(call, leader_id, SILENCE_TIMEOUT_S)
+            except (AttemptError, TimeoutError):
+                return
+            except RequestError as error:
+                if error.code is not ErrorCode.STALE_SEQUENCE:
+                    return
+        if self._selector.unreachable_id == leader_id:
+            self._selector.restore_route(leader_id)
 
     async def _end_hold(self, delay_s: float) -> PresenceReply:
         await asyncio.sleep(delay_s)

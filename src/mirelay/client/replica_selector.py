@@ -28,7 +28,7 @@ class ReplicaSelector:
         self._min_latencies_s = [math.inf] * replica_count
         self._sample_counts = [0] * replica_count
         self._unreachable_id: int | None = None
-        self._forwarding_end_time = 0.0
+        self._forwarding_end_time = self._next_check_time = 0.0
 
     @property
     def unreachable_id(self) -> int | None:
@@ -44,10 +44,20 @@ class ReplicaSelector:
         """Send writes to `replica_id`, which reached `leader_id` faster than `slow_id` did."""
         self.record_failure(slow_id)
         if replica_id == leader_id:
-            self.stop_forwarding()
-            self.leader_id = leader_id
+            self.restore_route(leader_id)
         else:
             self.start_forwarding(leader_id, replica_id)
+
+    def take_route_check(self) -> int | None:
+        """Return the leader that is bypassed, at most once in `FORWARDING_S`."""
+        if self.unreachable_id is None or time.monotonic() < self._next_check_time:
+            return None
+        self._next_check_time = time.monotonic() + FORWARDING_S
+        return self.unreachable_id
+
+    def restore_route(self, leader_id: int) -> None:
+        self.stop_forwarding()
+        self.leader_id = leader_id
 
     def stop_forwarding(self) -> None:
         self._unreachable_id = None

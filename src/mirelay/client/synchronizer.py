@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from mirelay.client.errors import InvalidResponseError, NetworkUnavailableError
 from mirelay.client.frozen_blobs import fetch_frozen_tensors, repair_frozen_blobs
 from mirelay.client.network_client import NetworkClient
-from mirelay.client.next_segment import NextSegment
+from mirelay.client.next_segment import NextSegments
 from mirelay.client.transfers import (
     PARTIAL_SUFFIX,
     count_stored_bytes,
@@ -72,7 +72,7 @@ class WeightsSynchronizer:
         self._records: dict[int, Version] = {}
         self._last_version = math.inf  # Of the last result, or of an interrupted snapshot.
         self._lock = asyncio.Lock()
-        self._next_segment = NextSegment(client)
+        self._next_segments = NextSegments(client)
         self._planned_total_bytes = 0  # Of the downlink, once the current version is obtained.
 
     @property
@@ -219,7 +219,7 @@ class WeightsSynchronizer:
             for record in records:
                 segments = await download if download else []
                 if (download := next(downloads, None)) is None:
-                    self._next_segment.request_child(record)
+                    self._next_segments.request_children(record)
                 yield record, segments
         finally:
             if download is not None:
@@ -301,7 +301,7 @@ class WeightsSynchronizer:
     ) -> list[bytes]:
         blobs = {self._get_segment_path(version, blob): blob for blob in references}
         await self._evict_files({path: blob.size_bytes for path, blob in blobs.items()})
-        segments = await self._next_segment.take_segments(version, references)
+        segments = await self._next_segments.take_segments(version, references)
         for path, content in zip(blobs, segments, strict=False):
             with attribute_full_disk(path):
                 await asyncio.to_thread(path.write_bytes, content)
