@@ -19,6 +19,7 @@ EXPECTED_INTERNAL_ROLES = {
     "/internal/v1/consensus": {Role.REPLICA},
     "/internal/v1/poll-batches": {Role.REPLICA},
     "/internal/v1/request-batches": {Role.REPLICA},
+    "/internal/v1/transfer": {Role.REPLICA},
     "/internal/v1/uploads": {Role.REPLICA, Role.VALIDATOR},
     "/internal/v1/jobs": {Role.VALIDATOR},
     "/internal/v1/problems": {Role.VALIDATOR},

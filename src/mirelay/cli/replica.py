@@ -22,6 +22,7 @@ from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.replica.disk.snapshot_database import UnusableSnapshotError
 from mirelay.replica.garbage_collection import collect_garbage_periodically
 from mirelay.replica.server import run_replica
+from mirelay.replica.transfer.receiver import RestartRequiredError
 
 # With the default of 700, the objects of one entry survive several collections.
 _GC_THRESHOLD = 20_000
@@ -55,6 +56,8 @@ def replica(config: Path, is_loss_accepted: bool, should_keep_keys: bool, log_fo
             return
         except UnusableSnapshotError as error:
             _logger.warning("Starting again without the %s", error)
+        except RestartRequiredError as error:
+            _logger.info("Starting again, because %s.", error)
         except RollbackError as error:
             _logger.warning("Recovering from the other replicas, because %s", error)
         except (LedgerInvariantError, LogCorruptionError, LogFormatError, LogWriteError) as error:

@@ -5,7 +5,7 @@ verified prefix is therefore a log that existed, never a mixture of pages of dif
 """
 
 import sqlite3
-from collections.abc import Generator, Iterable, Iterator
+from collections.abc import Generator, Iterable, Iterator, Sequence
 from contextlib import closing
 from pathlib import Path
 
@@ -98,6 +98,13 @@ def append_entries(
             "INSERT INTO entries VALUES (?, ?, ?)", (tail.index, tail.checksum, data)
         )
     return tail
+
+
+def extend_tail(tail: LogTail, encoded_entries: Sequence[msgspec.Raw]) -> LogTail:
+    checksum = tail.checksum
+    for data in encoded_entries:
+        checksum = _compute_checksum(checksum, bytes(data))
+    return LogTail(tail.index + len(encoded_entries), checksum)
 
 
 def read_tail(connection: sqlite3.Connection, index: int) -> LogTail:

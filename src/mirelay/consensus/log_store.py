@@ -138,11 +138,14 @@ class SqliteLogStore:
         """Return the prefix through `index`, once the stored hard state records its commit."""
         if index > self._hard_state.commit_index:
             return None
+        term_starts = [start for start in self._term_starts if start[0] <= index]
+        return VerifiedPrefix(self.read_tail(index), term_starts)
+
+    def read_tail(self, index: int) -> LogTail:
         try:
-            tail = log_format.read_tail(self._reader, index)
+            return log_format.read_tail(self._reader, index)
         except sqlite3.Error as error:
             raise LogCorruptionError(f"cannot read log {self.path}: {error}") from error
-        return VerifiedPrefix(tail, [start for start in self._term_starts if start[0] <= index])
 
     def has_prefix(self, prefix: VerifiedPrefix) -> bool:
         return self.find_committed_prefix(prefix.tail.index) == prefix

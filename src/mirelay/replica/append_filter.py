@@ -34,6 +34,11 @@ class AppendFilter:
         self.transfer_index: int | None = None  # The least index that a source must supply.
 
     @property
+    def has_unfinished_transfer(self) -> bool:
+        """It includes the delay after a failed one."""
+        return self.transfer_index is not None or not self.is_transfer_enabled
+
+    @property
     def is_blocked(self) -> bool:
         return any(map(self._inventory.is_blocking, self._last_names.values()))
 

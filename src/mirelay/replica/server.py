@@ -56,6 +56,8 @@ from mirelay.replica.serving.listeners import (
 )
 from mirelay.replica.serving.public_probe import PublicProbe
 from mirelay.replica.serving.quotas import Quotas
+from mirelay.replica.transfer.receiver import TransferReceiver
+from mirelay.replica.transfer.staging import TransferStaging
 from mirelay.replica.workers.pool import WorkerPool
 from mirelay.replica.workers.shared_state import create_state_file, map_shared_state
 from mirelay.storage.blobs import BlobStore
@@ -71,7 +73,7 @@ async def run_replica(config: ReplicaConfig, *, is_loss_accepted: bool = False) 
     `is_loss_accepted` resumes a ledger whose committed entries no replica or backup has. It is off
     by default because it loses them (journal/backup.md).
 
-    After `UnusableSnapshotError` or `RollbackError`, call it again.
+    After `UnusableSnapshotError`, `RollbackError` or `RestartRequiredError`, call it again.
     """
     directory = DataDirectory(config.data_directory)
     ca_pem = config.ca_file.read_text(encoding="utf-8-sig")
@@ -83,6 +85,7 @@ async def run_replica(config: ReplicaConfig, *, is_loss_accepted: bool = False) 
         counter = open_write_counter(config)
         if is_restored := directory.restore_marker_path.exists():
             counter.clear()  # `backup restore` cannot clear that of another user or machine.
+        (staging := TransferStaging(directory)).install_transfer(config.index, counter)
         is_single = len(config.replicas) == 1
         try:
             state_snapshots = stack.enter_context(
@@ -168,6 +171,7 @@ async def run_replica(config: ReplicaConfig, *, is_loss_accepted: bool = False) 
             probes.run(),
             PublicProbe(core, session).run_probes(),
             archive.run(),
+            TransferReceiver(runtime, staging, blobs, session).run(),
             averages.run(core),
             remove_loss_after_recovery(directory, core.node),
             step_down_at_expiry(core, get_expiry_s(config.certificate_file.read_bytes())),

@@ -26,6 +26,7 @@ class Host:
         self.store = BlobStore(directory)
         self.inventory = BlobInventory({})
         self.held_blobs = []
+        self.append_filter = SimpleNamespace(has_unfinished_transfer=False)
         self.peer_blobs = {}
         self.peer_uploads = []
         self.are_blobs_needed = asyncio.Event()

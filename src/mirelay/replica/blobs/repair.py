@@ -29,10 +29,14 @@ class BlobRepair:
 
     async def run(self, is_protected: Callable[[str], bool]) -> None:
         """`is_protected` postpones the deletion of a released blob."""
+        append_filter = self._runtime.core.append_filter
+
+        def is_kept(blob_hash: str) -> bool:
+            """No entry names the blobs of a state transfer before its installation."""
+            return append_filter.has_unfinished_transfer or is_protected(blob_hash)
+
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.fetcher.run())
             tasks.create_task(self.scrubber.run())
             tasks.create_task(monitor_deletions(self._runtime, self._store))
-            tasks.create_task(
-                collect_garbage(self._runtime, self._store, self.fetcher, is_protected)
-            )
+            tasks.create_task(collect_garbage(self._runtime, self._store, self.fetcher, is_kept))

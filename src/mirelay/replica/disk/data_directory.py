@@ -49,6 +49,11 @@ class DataDirectory:
         return self.root / "archive-url"
 
     @property
+    def transfer_directory(self) -> Path:
+        """Exists only during a state transfer."""
+        return self.root / "transfer"
+
+    @property
     def blob_directory(self) -> Path:
         return self.root / "store"
 

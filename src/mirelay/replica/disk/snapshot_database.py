@@ -11,6 +11,7 @@ import shutil
 import time
 from collections.abc import Iterator, Mapping
 from pathlib import Path
+from typing import cast
 
 import rocksdict
 
@@ -68,6 +69,28 @@ class SnapshotDatabase:
         while items := self._read_items(start_key):
             yield from items
             start_key = items[-1][0] + b"\0"
+
+    @contextlib.contextmanager
+    def open_view(self) -> Iterator[Iterator[tuple[bytes, bytes]]]:
+        """Yield the present items, which later writes do not change. End it before `close`."""
+        options = rocksdict.ReadOptions()
+        options.fill_cache(False)  # type: ignore[call-arg]
+        iterator = self._database.iter(options)
+
+        def iterate_items() -> Iterator[tuple[bytes, bytes]]:
+            try:
+                iterator.seek_to_first()
+                while iterator.valid():
+                    yield iterator.key(), iterator.value()
+                    iterator.next()
+                iterator.status()
+            except Exception as error:
+                raise self._record_fatal_error(error) from error
+
+        try:
+            yield iterate_items()
+        finally:
+            iterator = cast(rocksdict.RdictIter, None)  # It keeps the database open and locked.
 
     def write_values(self, values: Mapping[bytes, bytes | None]) -> None:
         """Store all `values` or none. None deletes its key. Retry after an `OSError`."""

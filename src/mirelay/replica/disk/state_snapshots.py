@@ -5,7 +5,7 @@ The snapshot is only an accelerator: one that cannot be used is deleted, and the
 """
 
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Generator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -32,7 +32,7 @@ from mirelay.replica.disk.snapshot_database import (
 SNAPSHOT_FORMAT_VERSION = 3
 # Entries plus commands between two snapshots. It bounds the changes that are encoded at once.
 SNAPSHOT_INTERVAL_COUNT = 128
-_ROOT_KEY = b"root"
+ROOT_KEY = b"root"
 _Root = tuple[str, VerifiedPrefix, bytes]  # The schema's hash, the applied log, and `encode_root`.
 
 _logger = logging.getLogger(__name__)
@@ -111,6 +111,27 @@ class StateSnapshots:
         for table in self._tables:
             table.trim_cache()
 
+    def decode_snapshot_root(self, root: bytes) -> tuple[VerifiedPrefix, AppliedState]:
+        schema_hash, prefix, encoded_root = msgspec.msgpack.decode(root, type=_Root)
+        if schema_hash != self._schema_hash:
+            raise UnusableSnapshotError("it is from another release")
+        return prefix, decode_root(encoded_root)
+
+    def iterate_batches(self, batch_bytes: int) -> Generator[dict[bytes, bytes], None, None]:
+        """Yield the root, and then all other items of the same snapshot. Writes may continue."""
+        if (database := self._database) is None or not (root := database.read_value(ROOT_KEY)):
+            return
+        with database.open_view() as items:
+            yield {ROOT_KEY: root}
+            batch, size_bytes = {}, 0
+            for key, value in items:
+                if key != ROOT_KEY:
+                    batch[key] = value
+                if (size_bytes := size_bytes + len(key) + len(value)) >= batch_bytes:
+                    yield batch
+                    batch, size_bytes = {}, 0
+            yield batch
+
     def _encode_changes(self, database: SnapshotDatabase, state: AppliedState) -> _PendingWrite:
         self._tables = self._tables or attach_tables(database, state)
         write = _PendingWrite(state.ledger_state.index, encode_root(state), {})
@@ -123,7 +144,7 @@ class StateSnapshots:
         if (prefix := self.log.find_committed_prefix(write.index)) is None:
             return
         root: _Root = (self._schema_hash, prefix, write.encoded_root)
-        write.values[_ROOT_KEY] = msgspec.msgpack.encode(root)
+        write.values[ROOT_KEY] = msgspec.msgpack.encode(root)
         try:
             database.write_values(write.values)
         except OSError as error:
@@ -137,12 +158,9 @@ class StateSnapshots:
     def _open_database(self) -> tuple[VerifiedPrefix | None, AppliedState | None]:
         self._database = SnapshotDatabase(self._path)
         try:
-            if (root := self._database.read_value(_ROOT_KEY)) is None:
+            if (root := self._database.read_value(ROOT_KEY)) is None:
                 return None, None
-            schema_hash, prefix, encoded_root = msgspec.msgpack.decode(root, type=_Root)
-            if schema_hash != self._schema_hash:
-                raise UnusableSnapshotError("it is from another release")
-            return prefix, decode_root(encoded_root)
+            return self.decode_snapshot_root(root)
         except BaseException:
             self._close_database()
             raise

@@ -32,6 +32,7 @@ from mirelay.replica.routes.writes import WriteApi
 from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.replica.serving.pacing import BulkPacer
 from mirelay.replica.serving.quotas import Quotas
+from mirelay.replica.transfer.source import TransferSource
 from mirelay.storage.blobs import BlobStore
 from mirelay.storage.keys import load_key
 
@@ -93,6 +94,7 @@ def create_applications(
         [
             *internal_api.routes,
             *UploadFeed(runtime, blobs).routes,
+            TransferSource(runtime.snapshots, blobs, quotas, pacer).route,
             *status_api.internal_routes,
             web.post(POLL_BATCH_PATH, presence_api.post_batch),
             web.post(REQUEST_BATCH_PATH, write_api.post_batch),

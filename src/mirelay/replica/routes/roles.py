@@ -11,11 +11,13 @@ from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Role
 from mirelay.replica.routes.batches import POLL_BATCH_PATH, REQUEST_BATCH_PATH
 from mirelay.replica.routes.internal import get_caller_identity
+from mirelay.replica.transfer.messages import TRANSFER_PATH
 
 _ROLES_BY_PATH: Mapping[str, Collection[Role]] = {
     CONSENSUS_PATH: {Role.REPLICA},
     POLL_BATCH_PATH: {Role.REPLICA},
     REQUEST_BATCH_PATH: {Role.REPLICA},
+    TRANSFER_PATH: {Role.REPLICA},
     UPLOADS_PATH: {Role.REPLICA, Role.VALIDATOR},
     JOBS_PATH: {Role.VALIDATOR},
     PROBLEMS_PATH: {Role.VALIDATOR},
