@@ -31,7 +31,34 @@ HEADLINE = Workload(
     preparation_range_ms=(60_000, 300_000),
     parameters={"pipeline_depth": 5},
 )
+# As scenarios/real/target.toml. The handoff of a median laptop takes 1.9 s.
+FAST = Workload(
+    {"newcomer": 64},
+    gate_ms=400,
+    turn_ms=20_000,
+    tick_ms=100,
+    step_ms=250,
+    step_sigma=0.3,
+    cpu_sigma=0.5,
+    encode_ms=150,
+    snapshot_mbit=800,
+    delta_mbit=16,
+    training_range_ms=(4000, 14_000),
+    preparation_range_ms=(10_000, 60_000),
+    parameters={"pipeline_depth": 10, "slot_ms": 3000, "turn_timeout_ms": 31_000},
+    newcomer_shares={"honest": 85, "vanish": 5, "delayer": 6, "spoiler": 2, "late": 2},
+)
 WORKLOADS = {
+    "fast": FAST,
+    "fast-32": replace(FAST, behaviors={"newcomer": 32}),
+    "fast-uneven": replace(FAST, link_sigma=0.7, cpu_sigma=0.7),
+    "fast-depth-20": replace(FAST, parameters=FAST.parameters | {"pipeline_depth": 20}),
+    **{
+        f"fast-{name}": replace(
+            FAST, behaviors={"newcomer": 96}, newcomer_shares={"honest": 1, name: share}
+        )
+        for name, share in (HOSTILE_SHARES | {"honest": 1, "informed-spoiler": 1}).items()
+    },
     "headline": HEADLINE,
     **{
         f"headline-{name}": replace(HEADLINE, newcomer_shares={"honest": 1, name: share})
@@ -91,12 +118,17 @@ def measure_workload(name, seed, hour_count):
         / hour_count,
         "first_version_s": times_ms[0] / 1000,
         "max_gap_s": max(gaps_s),
+        "mean_gap_s": statistics.fmean(gaps_s[len(gaps_s) // 4 :]),
         "median_gap_s": percentiles_s[49],
         "p99_gap_s": percentiles_s[98],
         "download_mb": statistics.fmean(
             model.devices[turn.account_id].downloaded_mbit / 8 for turn in accepted_turns
         ),
         "turn_s": statistics.fmean(map(measure_training_s, accepted_turns)),
+        "waited_versions": statistics.fmean(
+            turn.version - 1 - model.devices[turn.account_id].ready_version
+            for turn in accepted_turns
+        ),
         "lineage_share": sum(map(measure_training_s, accepted_turns))
         / sum(map(measure_training_s, honest_turns)),
         "slow_share": 4 * statistics.fmean(turn.account_id in slow_ids for turn in accepted_turns),
@@ -117,7 +149,7 @@ def measure_workload(name, seed, hour_count):
 @click.command(help=__doc__)
 @click.argument("names", nargs=-1, type=click.Choice(list(WORKLOADS)))
 @click.option("--seed", "seeds", type=int, multiple=True, default=[0])
-@click.option("--hour-count", default=4, show_default=True)
+@click.option("--hour-count", default=4.0, show_default=True)
 @click.option("--process-count", default=4, show_default=True)
 def run_benchmark(names, seeds, hour_count, process_count):
     arguments = itertools.product(names or WORKLOADS, seeds, [hour_count])

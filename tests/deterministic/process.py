@@ -190,7 +190,10 @@ class Process:
         slots = {key: slot for key, slot in scheduler.slots.fingerprint if slot != SlotState.NONE}
         if slots:
             version = self.core.get_applied_state().ledger_state.head.version
-            world.checker.slots.record_slots(self.node, scheduler.clock.time_ms, version, slots)
+            turns = self.core.get_applied_state().ledger_state.turns
+            contacts_ms = {item: scheduler.leases.get_contact_ms(turns[item]) for item in slots}
+            time_ms = scheduler.clock.time_ms
+            world.checker.slots.record_slots(self.node, time_ms, version, contacts_ms)
             if slots != self._slots:
                 world.notify_moment("slot_changed", self.machine)
         self._slots = slots

@@ -85,6 +85,33 @@ def test_leader_stays_through_short_delays_and_without_any_validator():
     assert network.count_elections() == 0
 
 
+def start_fast_chain():
+    parameters = replace(PARAMETERS, pipeline_depth=3)
+    network = Network(parameters=parameters)
+    network.start_pipeline()
+    network.run_until(lambda: network.checker.lineage.head_version >= 10)
+    return network
+
+
+@pytest.mark.parametrize(("cpu_share", "expected_count"), [(0.1, 1), (0.9, 0)])
+def test_fast_chain_replaces_a_distant_leader_unless_load_explains_it(cpu_share, expected_count):
+    network = start_fast_chain()
+    network.first_leader.process.core.health.cpu_share = cpu_share
+    network.first_leader.send_delay_ms = 100
+    network.run_for(MIN_TERM_MS + 2 * CONFIRMATION_MS)
+    assert network.count_elections() == expected_count
+
+
+@pytest.mark.parametrize(("delay_count", "expected_count"), [(1, 0), (7, 1)])
+def test_fast_chain_replaces_a_leader_with_frequent_short_delays(delay_count, expected_count):
+    network = start_fast_chain()
+    for delay_ms in delay_count * [200, 0]:
+        network.first_leader.send_delay_ms = delay_ms
+        network.run_for(1000)
+    network.run_for(CONFIRMATION_MS)
+    assert network.count_elections() == expected_count
+
+
 def test_leadership_moves_to_the_only_replica_that_the_validator_reaches():
     network = Network(5)
     validator = Validator(network, 0)

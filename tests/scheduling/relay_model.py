@@ -14,6 +14,7 @@ from tests.deterministic.network_definition import OPERATOR_KEY
 from tests.scheduling.harness import Harness
 
 TURN_MS = 180_000
+SPOILERS = "spoiler", "informed-spoiler"
 
 
 @dataclass(frozen=True)
@@ -24,7 +25,8 @@ class Workload:
     queue again. `slow` is honest with a tenth of the link rate, and `idle` never downloads. `liar`
     reports each head without downloading it, and is never ready. `staller` is ready at once, and
     never submits. `cheat` submits a bad delta like an honest device, and `spoiler` at the end of
-    its slot.
+    `slot_ms`, as `delayer` does with a valid one. `informed-spoiler` knows when its slot really
+    ends. `late` uploads, and then falls silent.
     """
 
     behaviors: dict[str, int]
@@ -34,6 +36,7 @@ class Workload:
     tick_ms: int = 500  # The clock's resolution, which is also the latency of a message.
     step_ms: int = 2000
     step_sigma: float = 0.0  # Of the logarithm of each last step's duration, as on busy cores.
+    cpu_sigma: float = 0.0  # Of the logarithm of each device's time for any computation.
     encode_ms: int = 1500
     snapshot_mbit: int = 6400
     delta_mbit: int = 448
@@ -89,7 +92,7 @@ class RelayModel(Harness):
         gate_ms = self.workload.gate_ms
         for turn in self.state.pending_turns:
             if turn.submission and self.clock.time_ms >= turn.submission.time_ms + gate_ms:
-                if self.devices[turn.account_id].behavior in ("cheat", "spoiler"):
+                if self.devices[turn.account_id].behavior in ("cheat", *SPOILERS):
                     self.report_gate(turn, GateDecision.REFUSE)
                 else:
                     self.report_gate(turn, GateDecision.ACCEPT)
@@ -108,11 +111,15 @@ class Device:
         self.behavior = behavior
         scale = generator.lognormvariate(0, model.workload.link_sigma)
         self.downlink_mbit_s = (10 if behavior == "slow" else 100) * scale
+        sigma = model.workload.cpu_sigma
+        self._slowdown = generator.lognormvariate(0, sigma) if sigma else 1
+        self._encode_ms = self._slowdown * self._workload.encode_ms
+        self.ready_version = None  # The head when it had trained.
         bytes_per_s = 125_000 * self.downlink_mbit_s
         self._budget = TurnBudget(
             slot_ms=model.state.parameters.slot_ms,
             byte_count=125_000 * self._workload.delta_mbit,
-            encode_ms=self._workload.encode_ms,
+            encode_ms=self._encode_ms,
             uplink_bytes_per_s=bytes_per_s / 5,
         )
         self.attempt_count = self.downloaded_mbit = 0
@@ -134,18 +141,23 @@ class Device:
 
     def _run_turn(self):
         model, generator, start_ms = self._model, self._model.generator, self._model.clock.time_ms
-        training_ms = generator.uniform(*model.workload.training_range_ms)
-        ready_ms = start_ms + {"staller": 0, "spoiler": 0, "liar": math.inf}.get(
-            self.behavior, training_ms
+        training_ms = self._slowdown * generator.uniform(*model.workload.training_range_ms)
+        training_ms = min(
+            training_ms, max(model.workload.training_range_ms[1], model.workload.turn_ms)
         )
+        delays_ms = {"staller": 0, "liar": math.inf, **dict.fromkeys(SPOILERS, 0)}
+        ready_ms = start_ms + delays_ms.get(self.behavior, training_ms)
         vanish_ms = start_ms + generator.uniform(
             0, training_ms + model.state.parameters.slot_ms / 2
         )
         attempt_version, upload_end_ms, permission_ms = None, math.inf, 0
         while (turn := model.state.find_pending_turn(self.account_id)) is not None:
             now_ms = model.clock.time_ms
-            if self.behavior != "vanish" or now_ms < min(vanish_ms, upload_end_ms):
+            silence_ms = {"vanish": min(vanish_ms, upload_end_ms), "late": upload_end_ms}
+            if now_ms < silence_ms.get(self.behavior, math.inf):
                 reply = self._poll_leader(progress=float(now_ms >= ready_ms))
+                if now_ms >= ready_ms and self.ready_version is None:
+                    self.ready_version = reply.head_version
                 if reply.slot is SlotState.NONE or reply.head_version != attempt_version:
                     attempt_version, slot_start_ms = reply.head_version, now_ms
                     upload_end_ms, is_upload_pending = math.inf, False
@@ -155,8 +167,8 @@ class Device:
                     step_ms = self._draw_step_ms()
                     delivery_ms = self._compute_delivery_ms(now_ms - slot_start_ms, step_ms)
                     upload_end_ms = now_ms + delivery_ms
-                    upload_start_ms = now_ms + step_ms + self._workload.encode_ms
-                    is_upload_pending = self.behavior != "spoiler" and upload_end_ms < math.inf
+                    upload_start_ms = now_ms + step_ms + self._encode_ms
+                    is_upload_pending = self.behavior not in SPOILERS and upload_end_ms < math.inf
                 if (
                     is_upload_pending
                     and reply.slot is SlotState.SUBMIT
@@ -165,6 +177,9 @@ class Device:
                     upload_end_ms += max(permission_ms - upload_start_ms, 0)
                     is_upload_pending = False
                     self.attempt_count += 1
+                if self.behavior == "informed-spoiler" and reply.slot is SlotState.SUBMIT:
+                    remaining_ms = model.scheduler.slots._compute_remaining_ms(turn.turn_id)
+                    upload_end_ms = now_ms + remaining_ms - self._workload.tick_ms
                 if reply.slot is SlotState.SUBMIT and now_ms >= upload_end_ms:
                     model.scheduler.authorize_submission(turn.turn_id)
                     model.submit_turn(turn)
@@ -173,19 +188,18 @@ class Device:
     def _draw_step_ms(self):
         sigma = self._workload.step_sigma
         factor = self._model.generator.lognormvariate(0, sigma) if sigma else 1
-        return factor * self._workload.step_ms
+        return factor * self._slowdown * self._workload.step_ms
 
     def _compute_delivery_ms(self, slot_elapsed_ms, step_ms):
-        if self.behavior == "spoiler":
-            return self._budget.slot_ms - slot_elapsed_ms - 3 * self._workload.tick_ms
+        last_moment_ms = self._budget.slot_ms - slot_elapsed_ms - 3 * self._workload.tick_ms
+        if self.behavior in SPOILERS:
+            return last_moment_ms
         if self.behavior == "staller" or self._version != self._model.state.head.version:
             return math.inf
         self.byte_share = Pacer(self._budget).compute_byte_share(slot_elapsed_ms + step_ms)
-        return (
-            step_ms
-            + self._workload.encode_ms
-            + self.byte_share * 5000 * self._workload.delta_mbit / self.downlink_mbit_s
-        )
+        upload_ms = self.byte_share * 5000 * self._workload.delta_mbit / self.downlink_mbit_s
+        min_ms = last_moment_ms if self.behavior == "delayer" else 0
+        return max(step_ms + self._encode_ms + upload_ms, min_ms)
 
     def _poll_leader(self, progress=0.0):
         model = self._model
@@ -212,7 +226,7 @@ class Device:
             size_mbit = min(size_mbit, (version - self._version) * self._workload.delta_mbit)
         duration_ms = (
             0
-            if self.behavior in ("liar", "staller", "spoiler")
+            if self.behavior in ("liar", "staller", *SPOILERS)
             else 1000 * size_mbit / self.downlink_mbit_s
         )
         if self.behavior != "idle":

@@ -43,7 +43,7 @@ def test_member_keeps_the_slot_and_the_lease_of_its_turn():
     parameters = replace(harness.state.parameters, slot_ms=500, lease_ms=400)
     harness.apply_request(OPERATOR_KEY, commands.ChangeParameters(1, parameters, "Test"))
     harness.run_for(100, harness.accounts)
-    harness.run_for(1800, [junior.account_id])
+    harness.run_for(1400, [junior.account_id])
     slots, presence = harness.scheduler.slots, harness.scheduler.presence
     assert (slots.can_submit(senior.turn_id), slots.can_submit(junior.turn_id)) == (True, False)
     assert presence.find_online_device(senior.account_id, harness.clock.time_ms)

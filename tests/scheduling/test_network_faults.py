@@ -31,7 +31,7 @@ def start_undo():
     pipeline = Pipeline(2)
     pipeline.accept_turn(pipeline.turns[0])
     pipeline.set_ready(1)
-    pipeline.advance_time(2000)
+    pipeline.advance_time(2700)
     assert pipeline.scheduler.slots.has_missed_slot(pipeline.turns[-1].turn_id)
     pipeline.apply_request(OPERATOR_KEY, commands.UndoVersion(1, "", True))
     return pipeline
@@ -53,7 +53,7 @@ def test_inverses_do_not_overtake_a_member():
     for turn in accepted_turns:
         pipeline.accept_turn(turn)
     pipeline.set_ready(3, 4)
-    pipeline.advance_time(2000)
+    pipeline.advance_time(2700)
     pipeline.accept_turn(fast_turn)
     pipeline.advance_time(100)
     assert pipeline.scheduler.slots.has_missed_slot(slow_turn.turn_id)
@@ -140,7 +140,6 @@ def test_outage_of_some_clients_takes_no_ticket():
     assert harness.outcome != ABANDONED
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F1541: it looks like a staller")
 def test_ready_member_that_needs_two_slots_keeps_its_turn_beside_faster_ones():
     """Each new version makes the slow member start its handoff of 2,000 ms again."""
     pipeline = Pipeline(4)

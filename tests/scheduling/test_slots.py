@@ -1,4 +1,4 @@
-"""Slots of 1,000 ms, and the admission of members."""
+"""Slots with `slot_ms=1000`."""
 
 import pytest
 
@@ -8,32 +8,21 @@ from tests.scheduling.harness import Harness
 from tests.support.scheduling.slots import Pipeline
 
 
-def test_each_empty_slot_doubles_the_members_that_may_submit():
+def test_each_empty_slot_doubles_the_members_that_may_submit_and_halves_the_extension():
     pipeline = Pipeline()
     pipeline.set_ready(*range(8))
-    for expected, duration_ms in [
-        ("snnnnnnn", 1000),
-        ("spnnnnnn", 500),
-        ("ssppnnnn", 500),
-        ("sspppppp", 500),
-        ("sssspppp", 500),
-        ("ssssssss", 500),
-    ]:
-        assert pipeline.format_slots() == expected
-        pipeline.advance_time(duration_ms - 100)
-        assert pipeline.format_slots() == expected
+    start_times_ms = {}
+    for time_ms in range(0, 5000, 100):
+        start_times_ms.setdefault(pipeline.format_slots(), time_ms)
         pipeline.advance_time(100)
-
-
-def test_next_member_prepares_early_only_after_a_recent_failure():
-    pipeline = Pipeline(12, pipeline_depth=12)
-    pipeline.set_ready(*range(12))
-    first, *others = pipeline.turns
-    pipeline.apply_request(first.account_id, commands.WithdrawTurn(first.turn_id))
-    for version, turn in enumerate(others[:9]):
-        pipeline.advance_time(700)
-        assert ("p" in pipeline.format_slots()) == (version < 8)
-        pipeline.accept_turn(turn)
+    assert start_times_ms == {
+        "snnnnnnn": 0,
+        "spnnnnnn": 1700,
+        "ssnnnnnn": 2200,
+        "ssppnnnn": 2600,
+        "sssspppp": 3300,
+        "ssssssss": 4000,
+    }
 
 
 def test_junior_does_not_wait_for_seniors_that_still_train():
@@ -54,13 +43,16 @@ def test_fast_junior_cannot_overtake_a_senior_that_downloads_the_head():
     pipeline.scheduler.authorize_submission(pipeline.turns[2].turn_id)
 
 
-def test_member_that_is_two_versions_behind_is_not_ready():
+@pytest.mark.parametrize(("lag_ms", "expected"), [(1000, "nnsn"), (1100, "nnns")])
+def test_member_that_is_two_versions_behind_is_ready_for_one_slot(lag_ms, expected):
     pipeline = Pipeline(4)
-    pipeline.set_ready(2, weights_hash=pipeline.state.head.weights_hash)
+    weights_hash = pipeline.state.head.weights_hash
+    pipeline.accept_turn(pipeline.turns[0])
+    pipeline.advance_time(lag_ms)
+    pipeline.accept_turn(pipeline.turns[1])
+    pipeline.set_ready(2, weights_hash=weights_hash)
     pipeline.set_ready(3)
-    for turn in pipeline.turns[:2]:
-        pipeline.accept_turn(turn)
-    assert pipeline.format_slots() == "nnns"
+    assert pipeline.format_slots() == expected
 
 
 def test_member_that_waited_beyond_the_timeout_gets_time_to_catch_up():
@@ -71,6 +63,7 @@ def test_member_that_waited_beyond_the_timeout_gets_time_to_catch_up():
     pipeline.set_ready(2, weights_hash=pipeline.state.head.weights_hash)
     pipeline.advance_time(10_500)
     pipeline.report_gate(first, commands.GateDecision.ACCEPT)
+    pipeline.advance_time(1000)
     pipeline.accept_turn(second)
     pipeline.advance_time(9000)
     assert pipeline.get_outcome(waiting) is None
@@ -91,7 +84,7 @@ def test_member_that_is_ready_only_between_slots_extends_its_timeout_once():
 def test_staller_delays_one_version_and_leaves_after_three():
     pipeline = Pipeline(4)
     pipeline.set_ready(*range(4))
-    pipeline.advance_time(1500)
+    pipeline.advance_time(2200)
     for turn, expected in zip(pipeline.turns[1:], ("nnsn", "nnns", "nnnn"), strict=True):
         assert pipeline.get_outcome(pipeline.turns[0]) is None
         pipeline.accept_turn(turn)
@@ -103,29 +96,17 @@ def test_staller_delays_one_version_and_leaves_after_three():
 def test_network_in_which_every_handoff_exceeds_the_slot_demotes_nobody():
     pipeline = Pipeline(3)
     pipeline.set_ready(0, 1, 2)
-    pipeline.advance_time(2700)
+    pipeline.advance_time(3400)
     assert pipeline.scheduler.slots.has_missed_slot(pipeline.turns[1].turn_id)
     pipeline.accept_turn(pipeline.turns[0])
-    assert (pipeline.format_slots(), pipeline.scheduler.slots.failure_count) == ("nsn", 0)
-
-
-def test_early_slot_leaves_a_quarter_of_its_time_for_the_submission():
-    pipeline = Pipeline()
-    pipeline.set_ready(*range(8))
-    for turn in pipeline.turns[:4]:
-        pipeline.apply_request(turn.account_id, commands.WithdrawTurn(turn.turn_id))
-        pipeline.advance_time(100)
-    pipeline.accept_turn(pipeline.turns[4])
-    assert pipeline.format_slots() == "nnnnnsnn"
-    pipeline.advance_time(1200)
-    assert pipeline.format_slots() == "nnnnnssp"
+    assert pipeline.format_slots() == "nsn"
 
 
 def test_sole_member_may_submit_long_after_its_slot():
     pipeline = Pipeline(1)
     pipeline.advance_time(8000)
     pipeline.set_ready(0)
-    pipeline.advance_time(10_500)
+    pipeline.advance_time(11_200)
     assert pipeline.format_slots() == "s"
     pipeline.advance_time(100)
     assert pipeline.get_outcome(pipeline.turns[0]) == ("abandoned", 0)
@@ -134,7 +115,7 @@ def test_sole_member_may_submit_long_after_its_slot():
 def test_gate_of_a_refused_submission_uses_up_no_other_slot():
     pipeline = Pipeline(3)
     pipeline.set_ready(0, 1, 2)
-    pipeline.advance_time(1400)
+    pipeline.advance_time(2100)
     pipeline.submit_turn(pipeline.turns[0])
     pipeline.advance_time(1500)
     assert pipeline.format_slots() == "npn"
@@ -150,25 +131,28 @@ def test_new_leader_rebuilds_the_slots_from_polls():
     assert pipeline.format_slots() == "sn"
 
 
-def test_one_member_is_admitted_in_each_interval_and_one_for_each_failure():
-    pipeline = Pipeline(6, pipeline_depth=2)
-    assert len(pipeline.state.turns) == 2
-    turn = pipeline.turns[0]
-    pipeline.apply_request(turn.account_id, commands.WithdrawTurn(turn.turn_id))
-    pipeline.advance_time(3000)
-    assert len(pipeline.state.turns) == 3
-    pipeline.advance_time(1000)
-    assert len(pipeline.state.turns) == 4
+def test_silent_member_delays_the_chain_once_and_keeps_its_rank_once():
+    pipeline = Pipeline(4, slot_ms=4000, lease_ms=10_000)
+    pipeline.set_ready(*range(4))
+    other_ids = [turn.account_id for turn in pipeline.turns[1:]]
+    for turn, expected in zip(pipeline.turns[1:3], ("snnn", "nnns"), strict=True):
+        pipeline.run_for(1500, other_ids)
+        assert not pipeline.scheduler.slots.can_submit(turn.turn_id)
+        pipeline.run_for(100, other_ids)
+        pipeline.scheduler.authorize_submission(turn.turn_id)
+        pipeline.poll_presence(pipeline.turns[0].account_id)
+        pipeline.accept_turn(turn)
+        pipeline.advance_time(100)
+        assert pipeline.format_slots() == expected
 
 
-def test_nobody_is_admitted_while_three_ready_members_wait():
-    pipeline = Pipeline(5, pipeline_depth=3, slot_ms=60_000)
-    pipeline.set_ready(0, 1, 2)
-    pipeline.advance_time(12_000)
-    assert pipeline.state.pending_turns == pipeline.turns
+def test_silent_members_get_no_slot():
+    pipeline = Pipeline(4, lease_ms=10_000)
     pipeline.submit_turn(pipeline.turns[0])
-    pipeline.advance_time(500)
-    assert len(pipeline.state.turns) == 4
+    pipeline.set_ready(1, 2, 3)
+    pipeline.run_for(1600, [pipeline.turns[3].account_id])
+    pipeline.report_gate(pipeline.turns[0], commands.GateDecision.ACCEPT)
+    pipeline.scheduler.authorize_submission(pipeline.turns[3].turn_id)
 
 
 def test_poll_of_a_member_is_answered_before_its_client_repeats_it():

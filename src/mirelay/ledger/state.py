@@ -291,10 +291,6 @@ class LedgerState(Struct, kw_only=True):
     def get_challenges(self, turn_id: int) -> list[Challenge]:
         return [item for item in self.open_challenges.values() if item.turn_id == turn_id]
 
-    def is_head_or_parent(self, weights_hash: str | None) -> bool:
-        """If only the head made a device ready, the fastest downlink would always be first."""
-        return any(weights_hash == item.weights_hash for item in self.versions[-2:])
-
     def is_in_lineage(self, version: int) -> bool:
         """Return whether the head's weights still contain `version`."""
         if version > self.head.version or self.versions[version].restored_version is not None:

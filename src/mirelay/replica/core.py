@@ -48,6 +48,7 @@ from mirelay.replica.log_entries import (
     iterate_operations,
 )
 from mirelay.replica.proposer import Proposer, RequestOutcome
+from mirelay.scheduling.job_durations import measure_version_gap_ms
 
 # Bounds the time of one `advance_time`, so that a long replay does not delay consensus messages.
 _MAX_APPLIED_COMMANDS = 64
@@ -342,7 +343,9 @@ class ReplicaCore:
         if self.proposer is None or self._handover_policy is None:
             return None
         return self._handover_policy.plan_handover(
-            now_ms, self.proposer.rules_support.list_earlier_release_ids()
+            now_ms,
+            self.proposer.rules_support.list_earlier_release_ids(),
+            measure_version_gap_ms(self.get_ledger().state),
         )
 
     def _complete_message(self, message: Message) -> Message:

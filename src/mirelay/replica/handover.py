@@ -4,7 +4,7 @@ It only compares itself with its followers, so it stays if all are slow or no va
 """
 
 from collections import deque
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from enum import StrEnum
 from typing import NamedTuple
 
@@ -20,6 +20,11 @@ MAX_TERM_MS = 3_600_000
 _TERM_BACKOFF_FACTOR = 4
 _SLOW_MS = 250  # The least gain in latency that justifies a handover, and a slow disk's latency.
 _SLOW_RATIO = 1.5
+# A version needs about four of the leader's round trips, so a fast chain justifies a handover for a
+# smaller gain (journal/slow-machines.md). These are its share of a version's time, and its minimum.
+_DISTANCE_GAP_SHARE, _MIN_DISTANCE_MS, _DISTANCE_RATIO = 1 / 20, 25, 1.3
+_JITTER_GAP_SHARE, _MIN_JITTER_MS = 1 / 10, 80
+_BUSY_CPU_SHARE = 0.4  # From here on, the load explains a leader's delays, and would move with it.
 _MAX_LAG_INTERVALS = 4  # A successor stores every entry that was committed before these.
 _RETRY_DELAY_MS = 30_000  # Until a replica that did not take over is selected again.
 
@@ -53,7 +58,10 @@ class HandoverPolicy:
         self._commit_indexes = deque([0], _MAX_LAG_INTERVALS)
 
     def plan_handover(
-        self, now_ms: int, earlier_release_ids: Collection[int] = ()
+        self,
+        now_ms: int,
+        earlier_release_ids: Collection[int] = (),
+        version_gap_ms: float | None = None,
     ) -> Handover | None:
         """Start the handover that is due. Call it once in each report interval.
 
@@ -63,7 +71,12 @@ class HandoverPolicy:
         candidates = self._list_candidates(now_ms)
         validator_count = self._health.count_validators(now_ms)
         connected = [item for item in candidates if item.validator_count > validator_count]
-        faster = [item for item in candidates if self._is_significantly_faster(item, now_ms)]
+        max_ms = self._compute_successor_limit_ms(now_ms, version_gap_ms)
+        faster = [
+            item
+            for item in candidates
+            if item.write_latency_ms < _SLOW_MS and _compute_latency_ms(item) <= max_ms
+        ]
         earlier = [item for item in candidates if item.source in earlier_release_ids]
         is_past_min_term = now_ms - self._start_ms >= self._min_term_ms
         for cause, successors, is_allowed in (
@@ -97,12 +110,25 @@ class HandoverPolicy:
         ]
         return sorted(reports, key=_compute_latency_ms)
 
-    def _is_significantly_faster(self, report: HealthReport, now_ms: int) -> bool:
-        round_trip_ms = self._health.compute_round_trip_ms(now_ms) or 0
-        own_ms = round_trip_ms + self._health.compute_write_latency_ms(now_ms)
-        other_ms = _compute_latency_ms(report)
-        threshold_ms = max(other_ms + _SLOW_MS, other_ms * _SLOW_RATIO)
-        return report.write_latency_ms < _SLOW_MS and own_ms >= threshold_ms
+    def _compute_successor_limit_ms(self, now_ms: int, version_gap_ms: float | None) -> float:
+        """Return the highest latency of a follower that is significantly faster than this one."""
+        health = self._health
+        write_ms = health.compute_write_latency_ms(now_ms)
+        comparisons: list[tuple[int | None, float, float]] = [
+            (health.compute_round_trip_ms(now_ms), _SLOW_MS, _SLOW_RATIO)
+        ]
+        if version_gap_ms is not None and health.cpu_share < _BUSY_CPU_SHARE:
+            # Load does not inflate the minimum. Lost packets and pauses delay only some messages.
+            distance_ms = max(_DISTANCE_GAP_SHARE * version_gap_ms, _MIN_DISTANCE_MS)
+            jitter_ms = max(_JITTER_GAP_SHARE * version_gap_ms, _MIN_JITTER_MS)
+            comparisons += [
+                (health.compute_round_trip_ms(now_ms, min), distance_ms, _DISTANCE_RATIO),
+                (health.compute_round_trip_ms(now_ms, _get_upper_quartile), jitter_ms, _SLOW_RATIO),
+            ]
+        return max(
+            min((own_ms := (round_trip_ms or 0) + write_ms) - gain_ms, own_ms / ratio)
+            for round_trip_ms, gain_ms, ratio in comparisons
+        )
 
     def _confirm_cause(self, cause: Cause, is_present: bool, now_ms: int) -> bool:
         if not is_present:
@@ -120,6 +146,10 @@ class HandoverPolicy:
         self._retry_times_ms[handover.successor_id] = now_ms + _RETRY_DELAY_MS
         self._node.transfer_leadership(handover.successor_id)
         return handover
+
+
+def _get_upper_quartile(values: Sequence[int]) -> int:
+    return sorted(values)[3 * (len(values) - 1) // 4]
 
 
 def _compute_latency_ms(report: HealthReport) -> int:

@@ -2,6 +2,7 @@
 
 import statistics
 from collections import deque
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from mirelay.consensus.messages import HealthReport
@@ -12,6 +13,8 @@ _REPORT_INTERVAL_MS = 500
 _REPORT_TIMEOUT_MS = 3 * _REPORT_INTERVAL_MS
 _VALIDATOR_TIMEOUT_MS = MAX_WAIT_MS + 1000
 _SAMPLE_COUNT = 3
+_ROUND_TRIP_COUNT = 8
+_CPU_INTERVAL_MS = 2000
 
 
 @dataclass(slots=True)
@@ -21,12 +24,18 @@ class _Peer:
     round_trips_ms: deque[int]
 
 
+def _get_recent_median(values: Sequence[int]) -> int:
+    return statistics.median_low([*values][-_SAMPLE_COUNT:])
+
+
 class HealthMonitor:
     """Measures this replica, and keeps each peer's newest report."""
 
     def __init__(self, node: RaftNode) -> None:
         self.is_rejected = False  # Whether a peer refuses this replica's certificate.
         self.is_certificate_expired = False
+        self.cpu_share = 0.0  # Of the recent time, that for which the event loop computed.
+        self._cpu_sample_ms = (0.0, 0)  # Its CPU time, and when that was recorded.
         self._node = node
         self._peers: dict[int, _Peer] = {}
         self._validator_contacts_ms: dict[int, int] = {}
@@ -42,6 +51,12 @@ class HealthMonitor:
         if is_complete:
             self._write_start_ms = now_ms if has_new_write else None
 
+    def record_cpu_time(self, cpu_ms: float, now_ms: int) -> None:
+        previous_cpu_ms, start_ms = self._cpu_sample_ms
+        if now_ms - start_ms >= _CPU_INTERVAL_MS:
+            self.cpu_share = (cpu_ms - previous_cpu_ms) / (now_ms - start_ms)
+            self._cpu_sample_ms = cpu_ms, now_ms
+
     def record_validator(self, validator_index: int, now_ms: int) -> None:
         """Record that a validator polled for a job, or asked which replica leads."""
         self._validator_contacts_ms[validator_index] = now_ms
@@ -51,7 +66,8 @@ class HealthMonitor:
         self._node.peer_clocks.check_clocks(report.source, report.clocks, now_ms)
         peer = self._peers.get(report.source)
         if peer is None or peer.report.boot_nonce != report.boot_nonce:
-            peer = self._peers[report.source] = _Peer(report, now_ms, deque(maxlen=_SAMPLE_COUNT))
+            peer = _Peer(report, now_ms, deque(maxlen=_ROUND_TRIP_COUNT))
+            self._peers[report.source] = peer
         elif report.sent_ms <= peer.report.sent_ms:
             return
         peer.report, peer.received_ms = report, now_ms
@@ -79,10 +95,12 @@ class HealthMonitor:
         outstanding_ms = 0 if self._write_start_ms is None else now_ms - self._write_start_ms
         return max(statistics.median_low(self._write_durations_ms), outstanding_ms)
 
-    def compute_round_trip_ms(self, now_ms: int) -> int | None:
+    def compute_round_trip_ms(
+        self, now_ms: int, summarize: Callable[[Sequence[int]], int] = _get_recent_median
+    ) -> int | None:
         """Return the round trip to the nearest majority, or None if no majority reports."""
         peers = [peer for peer in self._list_live_peers(now_ms) if peer.round_trips_ms]
-        times_ms = [0, *sorted(statistics.median_low(peer.round_trips_ms) for peer in peers)]
+        times_ms = [0, *sorted(summarize(peer.round_trips_ms) for peer in peers)]
         peer_count = len(self._node.peer_ids) // 2
         return times_ms[peer_count] if peer_count < len(times_ms) else None
 

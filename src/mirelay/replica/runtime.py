@@ -215,6 +215,7 @@ class ReplicaRuntime:
         if self._write is not None and self._write[1].done():
             self._finish_write(*self._write, log_thread)
         self.core.health.is_rejected = bool(self.transport.rejecting_ids)
+        self.core.health.record_cpu_time(1000 * time.thread_time(), get_monotonic_ms())
         while self._inbox:
             identity, message = self._inbox.popleft()
             if self.core.peers.is_current(identity):

@@ -1,16 +1,29 @@
-"""When the pipeline admits another member (journal/slots.md).
+"""When the pipeline admits another member (journal/measured-pace.md).
 
-A token bucket admits one member in each interval, and one more for each member that fails. So
-failures lower neither the rate of versions, nor the share of a long turn's work that survives its
-rebases.
+Two limits apply, and both follow the recent turns. A token bucket admits `pipeline_depth` members
+in one turn's duration, which bounds the rebases that shrink a member's work. And the pipeline holds
+only the members that keep the next slot filled. A member that fails counts toward neither.
 """
+
+from collections import deque
+from typing import NamedTuple
 
 from mirelay.ledger.rules.assignment import find_assignment_blocker
 from mirelay.ledger.state import LedgerState
 from mirelay.scheduling.slots import SlotTable
 
-# Each version shrinks the work of a ready member, so a longer queue would only waste training.
-_MAX_QUEUED_COUNT = 3
+_SAMPLE_COUNT, _MIN_SAMPLE_COUNT = 32, 8
+# Beside those in training: the member in the slot, and the next one. Each version shrinks the work
+# of a ready member, so a longer queue would only waste training.
+_READY_COUNT = 2
+
+
+class _Departure(NamedTuple):
+    """A member was accepted, or failed."""
+
+    training_ms: int  # For how long it was a member, and not ready.
+    busy_ms: int  # Since the previous departure, without the time in which nobody was ready.
+    is_accepted: bool
 
 
 class Admission:
@@ -20,38 +33,72 @@ class Admission:
         self._update_ms = time_ms
         self._turn_count = len(state.turns)
         # The members that have used a token, and have neither failed nor been accepted.
-        self._counted_ids = {turn.turn_id for turn in state.pending_turns}
-        self._token_count = float(max(state.parameters.pipeline_depth - len(self._counted_ids), 0))
+        self._training_times_ms = {
+            turn.turn_id: time_ms - turn.assigned_ms for turn in state.pending_turns
+        }
+        depth = state.parameters.pipeline_depth
+        self._token_count = float(max(depth - len(self._training_times_ms), 0))
         self._vacancy_count = 0
+        self._departures: deque[_Departure] = deque(maxlen=_SAMPLE_COUNT)
+        self._departure_ms, self._departure_idle_ms = time_ms, slots.idle_ms  # Of the newest.
+        self._turn_ms: float | None = None
+        self._member_limit: float | None = None
 
     @property
     def has_vacancy(self) -> bool:
         has_token = self._vacancy_count > 0 or self._token_count >= 1
-        return has_token and not self._is_congested and find_assignment_blocker(self._state) is None
+        return has_token and not self._is_full and find_assignment_blocker(self._state) is None
 
     @property
-    def _is_congested(self) -> bool:
-        """Recent failures estimate how many of the queued members will never submit."""
-        return self._slots.queued_count - self._slots.failure_count >= _MAX_QUEUED_COUNT
+    def _is_full(self) -> bool:
+        """Members that never become ready must not fill the pipeline, so idle time makes room."""
+        parameters = self._state.parameters
+        limit = self._member_limit or parameters.pipeline_depth + _READY_COUNT
+        idle_ms = self._slots.idle_ms - self._departure_idle_ms
+        return len(self._training_times_ms) >= limit + idle_ms // parameters.interval_ms
 
     def update_tokens(self, time_ms: int) -> None:
         state, parameters = self._state, self._state.parameters
+        elapsed_ms, self._update_ms = time_ms - self._update_ms, time_ms
+        self._update_members(time_ms, elapsed_ms)
+        depth = parameters.pipeline_depth
+        self._vacancy_count = min(self._vacancy_count, depth)
+        turn_ms = min(self._turn_ms or parameters.turn_duration_ms, parameters.turn_duration_ms)
+        self._token_count = min(self._token_count + elapsed_ms * depth / turn_ms, depth)
+        if not state.pending_turns:  # No member's work can shrink.
+            self._token_count = min(max(self._token_count + self._vacancy_count, 1), depth)
+            self._vacancy_count = 0
+
+    def _update_members(self, time_ms: int, elapsed_ms: int) -> None:
+        state, training_times_ms = self._state, self._training_times_ms
+        for turn_id in filter(self._slots.is_training, training_times_ms):
+            training_times_ms[turn_id] += elapsed_ms
         for turn_id in range(self._turn_count + 1, len(state.turns) + 1):
-            self._counted_ids.add(turn_id)
+            training_times_ms[turn_id] = 0
             if self._vacancy_count:
                 self._vacancy_count -= 1
             else:
                 self._token_count -= 1
         self._turn_count = len(state.turns)
-        for turn in [state.turns[turn_id] for turn_id in self._counted_ids]:
+        for turn in [state.turns[turn_id] for turn_id in training_times_ms]:
             if not turn.state.is_pending or self._slots.has_missed_slot(turn.turn_id):
-                self._counted_ids.remove(turn.turn_id)
                 self._vacancy_count += turn.version is None
-        depth = parameters.pipeline_depth
-        self._vacancy_count = min(self._vacancy_count, depth)
-        self._token_count += (time_ms - self._update_ms) / parameters.interval_ms
-        self._token_count = min(self._token_count, 1 if self._is_congested else depth)
-        self._update_ms = time_ms
-        if not state.pending_turns:  # No member's work can shrink.
-            self._token_count = min(max(self._token_count + self._vacancy_count, 1), depth)
-            self._vacancy_count = 0
+                idle_ms = self._slots.idle_ms - self._departure_idle_ms
+                busy_ms = time_ms - self._departure_ms - idle_ms
+                self._departure_ms, self._departure_idle_ms = time_ms, self._slots.idle_ms
+                training_ms = training_times_ms.pop(turn.turn_id)
+                self._record_departure(_Departure(training_ms, busy_ms, turn.version is not None))
+
+    def _record_departure(self, departure: _Departure) -> None:
+        departures = self._departures
+        departures.append(departure)
+        accepted_ms = [max(item.training_ms, 1) for item in departures if item.is_accepted]
+        if len(accepted_ms) < _MIN_SAMPLE_COUNT:
+            self._turn_ms = self._member_limit = None
+            return
+        # Weighted by its duration, one long turn slows the chain more than many short ones allow.
+        self._turn_ms = sum(item**2 for item in accepted_ms) / sum(accepted_ms)
+        # Little's law gives the members that must train at once.
+        busy_ms = max(sum(item.busy_ms for item in departures), 1)
+        training_count = sum(item.training_ms for item in departures) / busy_ms
+        self._member_limit = training_count + _READY_COUNT * len(departures) / len(accepted_ms)

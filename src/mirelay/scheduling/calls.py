@@ -21,6 +21,21 @@ _TIMEOUT_FAILURE_COUNT = 2
 _OPEN_TURN_PERIOD = 8
 
 
+def is_near_head(state: LedgerState, weights_hash: str | None, time_ms: int) -> bool:
+    """Whether these weights are the head's, its parent's, or were the head's a slot ago.
+
+    If only the head made a device ready, the fastest downlink would always be first.
+    """
+    versions, min_ms = state.versions, time_ms - state.parameters.slot_ms
+    for version in range(state.head.version, -1, -1):
+        if (record := versions[version]).weights_hash == weights_hash:
+            return True
+        accepted_ms = state.turns[record.turn_id].accepted_ms if record.turn_id else None
+        if version < state.head.version and (accepted_ms or -1) < min_ms:
+            break
+    return False
+
+
 @dataclass(slots=True)
 class _Call:
     called_ms: int
@@ -112,9 +127,8 @@ class CallList:
         return command
 
     def holds_head(self, account_id: str, time_ms: int) -> bool:
-        """The head's parent suffices."""
         presence = self._find_recent_presence(account_id, time_ms)
-        return presence is not None and self._state.is_head_or_parent(presence.weights_hash)
+        return presence is not None and is_near_head(self._state, presence.weights_hash, time_ms)
 
     def _create_assignment(self, account_id: str, time_ms: int) -> AssignTurn | None:
         """Return None unless the device holds the head, and agrees to the deposit."""

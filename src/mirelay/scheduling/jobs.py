@@ -23,7 +23,7 @@ from mirelay.protocol.api import MAX_WAIT_MS, Job, JobKind
 from mirelay.protocol.commands import VoidTurn
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.records import Challenge, Turn, TurnState, UnconfirmedFinding
-from mirelay.scheduling.job_durations import JobDurations
+from mirelay.scheduling.job_durations import JobDurations, measure_version_gap_ms
 
 # The chain waits for a gate, so any validator may take one that stays unclaimed for this long.
 GATE_RESERVATION_MS = 250
@@ -31,6 +31,10 @@ GATE_RESERVATION_MS = 250
 _VALIDATOR_TIMEOUT_MS = 2 * MAX_WAIT_MS
 # Validators renew a claim every second. Another one repeats a gate that has no renewal for so long.
 _GATE_RENEWAL_TIMEOUT_MS = 1500
+# A second validator also runs a gate that exceeds the median by this factor and by this margin.
+_LATE_GATE_FACTOR, _LATE_GATE_MARGIN_MS = 2, 250
+# Gates leave a validator that needs this share of a version's time, and this multiple of another.
+_SLOW_GATE_SHARE, _SLOW_GATE_FACTOR = 1 / 3, 2
 _NEAR_MARGIN_MS = 30  # A gate's move to a validator must save more of the round trip than this.
 _AUDIT_BLOCK_SIZE = 8  # The versions that one secret gradient serves.
 _SEARCHED_VERSION_COUNT = 64
@@ -53,6 +57,7 @@ class _JobState:
     claim_counts: Counter[int] = field(default_factory=Counter)  # By validator index.
     # By validator index. One that has lost its claim still runs the job, and keeps renewing it.
     renewal_times_ms: dict[int, int] = field(default_factory=dict)
+    start_times_ms: dict[int, int] = field(default_factory=dict)  # Likewise.
 
 
 class JobTable:
@@ -135,6 +140,7 @@ class JobTable:
             is_dropped = job_state.job.kind in kinds and job_state.job.job_id != job_id
             if is_dropped:
                 job_state.renewal_times_ms.pop(validator_index, None)
+                job_state.start_times_ms.pop(validator_index, None)
             if is_dropped and job_state.validator_index == validator_index:
                 _release_job(job_state, time_ms)
         claimed = self._job_states.get(job_id or "")
@@ -184,14 +190,14 @@ class JobTable:
         if job.kind is JobKind.AUDIT and time_ms - self._start_ms < _VALIDATOR_TIMEOUT_MS:
             indexes |= audit_indexes  # It may not have found this leader yet.
         indexes = indexes - job_state.earlier_indexes or indexes
-        interval_ms = state.parameters.turn_duration_ms // state.parameters.pipeline_depth
-        limit_ms = max(interval_ms, _VALIDATOR_TIMEOUT_MS)
-        indexes -= self._durations[JobKind.GATE].find_slow_validators(
-            indexes, time_ms, limit_ms, tries_unmeasured=job.kind is JobKind.GATE
-        )
         if job.kind is JobKind.GATE:  # The latest auditor has a recent gradient too.
+            indexes -= self._find_slow_gate_validators(indexes, time_ms)
             indexes -= self._find_far_validators(indexes, time_ms)
             return validator_index in (indexes & gate_indexes or indexes & audit_indexes or indexes)
+        limit_ms = max(state.parameters.interval_ms, _VALIDATOR_TIMEOUT_MS)
+        indexes -= self._durations[JobKind.GATE].find_slow_validators(
+            indexes, time_ms, limit_ms, tries_unmeasured=False
+        )
         if job.kind is not JobKind.AUDIT:
             indexes = indexes - audit_indexes or indexes
             return validator_index in (indexes - gate_indexes or indexes)
@@ -206,6 +212,28 @@ class JobTable:
             indexes = indexes - gate_indexes or indexes
         busy_indexes = {auditors.get(_get_audit_block(turn)) for turn in state.unaudited_turns}
         return validator_index in (indexes & audit_indexes - busy_indexes or indexes)
+
+    def _find_slow_gate_validators(self, indexes: set[int], time_ms: int) -> set[int]:
+        gap_ms = measure_version_gap_ms(self._state)
+        limit_ms = max(self._state.parameters.interval_ms, _VALIDATOR_TIMEOUT_MS)
+        return self._durations[JobKind.GATE].find_slow_validators(
+            indexes,
+            time_ms,
+            limit_ms if gap_ms is None else max(_SLOW_GATE_SHARE * gap_ms, _LATE_GATE_MARGIN_MS),
+            tries_unmeasured=True,
+            min_slowdown_factor=_SLOW_GATE_FACTOR,
+        )
+
+    def _is_gate_late(self, job_state: _JobState, time_ms: int) -> bool:
+        """Whether its validator is silent, or so late that another one may be faster."""
+        contact_ms = max([job_state.changed_ms, *job_state.renewal_times_ms.values()])
+        if time_ms - contact_ms > _GATE_RENEWAL_TIMEOUT_MS:
+            return True
+        median_ms = self._durations[JobKind.GATE].median_ms
+        if median_ms is None or self.list_online_validators(time_ms) <= job_state.earlier_indexes:
+            return False
+        limit_ms = max(_LATE_GATE_FACTOR * median_ms, median_ms + _LATE_GATE_MARGIN_MS)
+        return time_ms - job_state.changed_ms > limit_ms
 
     def _find_far_validators(self, indexes: set[int], time_ms: int) -> set[int]:
         """A job and its verdict add a validator's round trip to every version."""
@@ -244,10 +272,8 @@ class JobTable:
             if item.job.kind is JobKind.EVALUATION and job_id not in self._job_states:
                 self._keep_queue_time(item)
             is_measured = item.job.kind in self._durations and job_id not in self._job_states
-            if is_measured and item.validator_index is not None:
-                self._durations[item.job.kind].record_job(
-                    item.validator_index, item.changed_ms, time_ms
-                )
+            if is_measured and item.start_times_ms:
+                self._durations[item.job.kind].record_job(item.start_times_ms, time_ms)
         online_indexes = self.list_online_validators(time_ms)
         for job_state in self._job_states.values():
             terms = self._state.get_terms(job_state.job.turn)
@@ -256,8 +282,7 @@ class JobTable:
                 timeout_ms += _TRAINING_TIMEOUT_TURN_COUNT * terms.turn_duration_ms
             is_overdue = time_ms - job_state.changed_ms > timeout_ms
             if job_state.job.kind is JobKind.GATE:
-                contact_ms = max([job_state.changed_ms, *job_state.renewal_times_ms.values()])
-                is_overdue |= time_ms - contact_ms > _GATE_RENEWAL_TIMEOUT_MS
+                is_overdue |= self._is_gate_late(job_state, time_ms)
             is_claimed = job_state.validator_index is not None
             if is_claimed and (is_overdue or job_state.validator_index not in online_indexes):
                 _release_job(job_state, time_ms)
@@ -336,6 +361,7 @@ def _list_jobs(state: LedgerState, proposed_turn: Turn | None) -> list[Job]:
 def _claim_job(job_state: _JobState, validator_index: int, time_ms: int) -> None:
     job_state.validator_index, job_state.changed_ms = validator_index, time_ms
     job_state.earlier_indexes.add(validator_index)
+    job_state.start_times_ms[validator_index] = time_ms
     job_state.claim_counts[validator_index] += 1
 
 

@@ -56,6 +56,10 @@ class LeaseTable:
         """Return the segments that `turn` has declared on the head."""
         return self._get_lease(turn).segments
 
+    def get_contact_ms(self, turn: Turn) -> int:
+        """Return the time of the member's newest poll or uploaded chunk."""
+        return self._get_lease(turn).renewed_ms
+
     def record_member_poll(self, turn: Turn, reported_turn_id: int | None) -> None:
         """Until the member has learned of the turn, its polls count without the turn's id."""
         lease = self._get_lease(turn)

@@ -1,15 +1,22 @@
-"""Under one leader, no member with a later slot, or with none, submits in a member's first slot."""
+"""Under one leader, no member with a later slot, or with none, submits in a member's first slot.
 
+That slot lasts at least 1.5 `slot_ms`, halved for each slot of the term that no version has ended,
+or until its member has been silent for 1.5 s.
+"""
+
+from collections import Counter
 from typing import NamedTuple
 
 from mirelay.protocol import events
 from tests.deterministic.checkers.violation import ViolationError
 
+_SILENCE_MS = 1500
+
 
 class _Slot(NamedTuple):
     term: int
     start_index: int  # Entries up to this one were proposed before the slot.
-    end_ms: int
+    end_ms: float
     permitted_ids: frozenset[int]  # The turns whose slots started no later.
 
 
@@ -18,16 +25,23 @@ class SlotChecker:
         self._world = world
         self._slots = {}  # The first slots on the head, by turn id.
         self._known_members = set()  # (term, turn id)
+        self._grants = set()  # (term, parent version, turn id)
+        self._unused_counts = Counter()  # Of those, by term.
         self._submissions = set()  # (parent version, turn id, term)
 
-    def record_slots(self, node, time_ms, head_version, turn_ids):
-        world, term = self._world, node.term
-        for turn_id in turn_ids:
+    def record_slots(self, node, time_ms, head_version, contacts_ms):
+        """`contacts_ms` has the time of the newest request of each turn that has a slot."""
+        world, term, turn_ids = self._world, node.term, frozenset(contacts_ms)
+        grants = {(term, head_version, turn_id) for turn_id in turn_ids} - self._grants
+        self._grants |= grants
+        self._unused_counts[term] += len(grants)
+        slot_ms = 3 * world.genesis.parameters.slot_ms / 2 ** self._unused_counts[term]
+        for turn_id, contact_ms in contacts_ms.items():
             is_first = (term, turn_id) not in self._known_members
             self._known_members.add((term, turn_id))
             if is_first and head_version == world.checker.lineage.head_version:
-                end_ms = time_ms + world.genesis.parameters.slot_ms
-                self._slots[turn_id] = _Slot(term, node.last_index, end_ms, frozenset(turn_ids))
+                end_ms = min(time_ms + slot_ms, contact_ms + _SILENCE_MS)
+                self._slots[turn_id] = _Slot(term, node.last_index, end_ms, turn_ids)
 
     def record_submission(self, request, term):
         """Count the races, for the coverage. The leader of `term` has received `request`."""
@@ -55,3 +69,4 @@ class SlotChecker:
             if slots and event.turn_id is None:
                 self._world.record_event("race", "revert", event)
             self._slots.clear()
+            self._unused_counts[term] -= (term, event.parent_version, event.turn_id) in self._grants

@@ -1,14 +1,15 @@
-"""Slots of 1,000 ms follow the handoffs of accepted turns, and stallers gain no more (F1541)."""
+"""With `slot_ms=1000`, slots follow accepted turns, and stallers spend a budget (F1541)."""
 
 import pytest
 
 from mirelay.protocol import commands
 from tests.scheduling.relay_model import RelayModel, Workload
+from tests.support.known_bugs import expect_failure
 from tests.support.scheduling.slots import Pipeline
 
 
 def start_pipeline():
-    return Pipeline(turn_timeout_ms=60_000)
+    return Pipeline(12, pipeline_depth=12, turn_timeout_ms=120_000)
 
 
 def accept_after(pipeline, index, handoff_ms):
@@ -31,26 +32,45 @@ def measure_slot_ms(pipeline, index):
 
 @pytest.mark.parametrize(
     ("handoffs_ms", "expected_ms"),
-    [((1000, 900), 1500), ((1400,), 1900), ((1400, 1300, 100), 2200), ((8000,), 3000)],
+    [((300, 300), 1700), ((1500,), 2500), ((1500, 1200, 100), 2300), ((8000,), 2900)],
 )
-def test_first_staller_gains_what_accepted_turns_needed_and_the_next_nothing(
-    handoffs_ms, expected_ms
-):
+def test_slot_follows_the_median_handoff_up_to_twice_slot_ms(handoffs_ms, expected_ms):
     pipeline = start_pipeline()
     for index, handoff_ms in enumerate(handoffs_ms):
         accept_after(pipeline, index, handoff_ms)
-    assert [measure_slot_ms(pipeline, index) for index in (3, 5)] == [expected_ms, 1500]
+    assert measure_slot_ms(pipeline, 3) == expected_ms
 
 
-def test_refused_submission_uses_the_budget_and_adds_nothing():
+def test_each_staller_halves_the_extension_and_time_restores_it():
     pipeline = start_pipeline()
-    accept_after(pipeline, 0, 2000)
+    accept_after(pipeline, 0, 300)
+    assert [measure_slot_ms(pipeline, index) for index in (1, 3, 5, 7)] == [1700, 1000, 700, 500]
+    pipeline.advance_time(12_000)
+    assert measure_slot_ms(pipeline, 9) == 1700
+
+
+def test_refused_submission_spends_the_budget_and_is_not_measured():
+    pipeline = start_pipeline()
+    accept_after(pipeline, 0, 300)
     pipeline.set_ready(1)
-    pipeline.advance_time(2200)
+    pipeline.advance_time(1400)
     pipeline.submit_turn(pipeline.turns[1])
     pipeline.report_gate(pipeline.turns[1], commands.GateDecision.REFUSE)
-    accept_after(pipeline, 2, 100)
-    assert measure_slot_ms(pipeline, 3) == 1800
+    assert measure_slot_ms(pipeline, 2) == 1200
+
+
+def test_slow_member_that_is_accepted_spends_nothing():
+    pipeline = start_pipeline()
+    for index, handoff_ms in enumerate((300, 300, 5000)):
+        accept_after(pipeline, index, handoff_ms)
+    assert measure_slot_ms(pipeline, 3) == 1700
+
+
+@expect_failure("F1541: it looks like a staller")
+def test_slow_member_keeps_a_whole_slot_after_stallers():
+    pipeline = start_pipeline()
+    accept_after(pipeline, 0, 300)
+    assert [measure_slot_ms(pipeline, index) for index in (1, 3, 5)][-1] >= 1000
 
 
 @pytest.mark.slow
