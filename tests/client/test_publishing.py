@@ -31,9 +31,9 @@ async def publish_turns(mock, publisher, store, turn_count):
     return [item.version for item in mock.versions if await store.contains(get_weights_key(item))]
 
 
-async def test_snapshot_outlasts_the_slowest_useful_download(mock, client, store):
+async def test_snapshot_outlasts_the_slowest_useful_download(mock, client, store, tmp_path):
     """A newcomer at version 31 downloads snapshot 16 at the rate at which segments appear."""
-    publisher = Publisher(client, store)
+    publisher = Publisher(client, store, tmp_path / "cache")
     assert await publish_turns(mock, publisher, store, 16) == [16]
     download_version_count = len(mock.encode_snapshot(0)) / mock.versions[1].segments[0].size_bytes
     assert math.ceil(download_version_count / SNAPSHOT_INTERVAL) == 2
@@ -42,9 +42,9 @@ async def test_snapshot_outlasts_the_slowest_useful_download(mock, client, store
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
-async def test_snapshots_are_deleted_after_an_outage(mock, client, store, is_restarted):
-    publisher = Publisher(client, store)
+async def test_snapshots_are_deleted_after_an_outage(mock, client, store, tmp_path, is_restarted):
+    publisher = Publisher(client, store, tmp_path / "cache")
     assert await publish_turns(mock, publisher, store, 0) == [0]
     assert await publish_turns(mock, publisher, store, 16) == [0, 16]
-    publisher = Publisher(client, store) if is_restarted else publisher
+    publisher = Publisher(client, store, tmp_path / "cache") if is_restarted else publisher
     assert await publish_turns(mock, publisher, store, 80) == [0, 96]  # 0 is a checkpoint.

@@ -56,7 +56,7 @@ async def test_each_store_is_repaired_from_the_other(network, tmp_path, monkeypa
 
 async def test_large_archive_is_hashed_in_daily_shares(network, tmp_path, monkeypatch):
     monkeypatch.setattr(archiving, "_MAX_FULL_CHECK_BYTES", 0)
-    monkeypatch.setattr(archiving, "_CHECK_PERIOD_DAYS", 3)
+    monkeypatch.setattr(archiving, "CHECK_PERIOD_DAYS", 3)
     async with serve_archive(directory := tmp_path / "store", monkeypatch) as stores:
         for key in await archive_segments(network, stores):
             flip_bit(directory / "1" / key)

@@ -267,7 +267,8 @@ async def test_store_supplies_blobs_that_no_replica_has(
             copier = ArchiveCopier(network.client, {ObjectStore(location): {}}, 0)
             await copier.copy_checkpoint(*await network.client.get_versions(0))
         else:
-            await Publisher(network.client, ObjectStore(location)).publish_head()
+            async with network.create_client() as client:
+                await Publisher(client, ObjectStore(location), tmp_path / "cache").publish_head()
         await network.operator.set_mirrors((url,))
         for path in list_blob_paths(network, 0):
             path.unlink()

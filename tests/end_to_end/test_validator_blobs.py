@@ -61,7 +61,8 @@ async def test_metrics_survive_a_lost_disk_and_reach_backups_and_mirrors(start_n
     path = await MetricFiles(client, tmp_path / "metrics").fetch_metric(await client.get_steering())
     assert path.read_bytes() == b"second metric"
     assert is_backed_up(network, replica_id, first)
-    await Publisher(client, mirror := ObjectStore(str(tmp_path / "mirror"))).publish_head()
+    mirror = ObjectStore(str(tmp_path / "mirror"))
+    await Publisher(client, mirror, tmp_path / "cache").publish_head()
     assert await mirror.contains(get_blob_key(path.name))
     await network.audit_ledger()
 

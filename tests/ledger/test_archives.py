@@ -7,7 +7,7 @@ from mirelay.ledger.lineage import CHECKPOINT_INTERVAL, get_base_version, is_che
 from mirelay.ledger.rules import archives
 from mirelay.protocol import commands, events
 from mirelay.protocol.errors import ErrorCode
-from mirelay.protocol.records import Archive, Version
+from mirelay.protocol.records import Archive, ArchivePolicy, Version
 from tests.ledger.driver import HOLDER, OPERATOR, get_events, get_refusal_code
 
 URL, OTHER_URL = "https://archive.invalid", "https://other.invalid"
@@ -48,6 +48,24 @@ def test_archive_never_has_an_unverified_version(driver, send_archive):
     assert send_archive(OTHER_URL, 4, 0) is None
     assert driver.state.archive == Archive(OTHER_URL, 4, SECOND_URL)
     assert send_archive(OTHER_URL, 4, 4, second_url=URL) is ErrorCode.STATE_CONFLICT
+
+
+def test_policy_delegates_only_its_own_terms(driver, send_archive):
+    def set_policy(keep_count):
+        policy = keep_count and ArchivePolicy((URL, SECOND_URL), keep_count, HOLDER.public_key)
+        return driver.send(OPERATOR, commands.SetArchivePolicy(policy))
+
+    set_policy(4)
+    for request in (commands.SetArchivePolicy(None), commands.SetMirrors((URL,))):
+        assert get_refusal_code(driver.send(HOLDER, request)) is ErrorCode.UNAUTHORIZED
+    assert send_archive(OTHER_URL, 2, 0, HOLDER) is ErrorCode.UNAUTHORIZED
+    assert send_archive(URL, 4, 0, HOLDER) is ErrorCode.UNAUTHORIZED  # It would keep 3 versions.
+    assert send_archive(URL, 2, 2, HOLDER) is ErrorCode.STATE_CONFLICT
+    assert send_archive(URL, 2, 0, HOLDER) is None
+    set_policy(None)
+    assert send_archive(URL, 4, 2, HOLDER) is ErrorCode.UNAUTHORIZED
+    set_policy(3)
+    assert send_archive(URL, 4, 2, HOLDER) is None
 
 
 @pytest.mark.parametrize("second_url", [None, URL])

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import itertools
 import logging
 import os
 import ssl
@@ -143,12 +144,14 @@ class MirrorSet:
 
     def __init__(self, downlink: RateMeter) -> None:
         self.failed_urls: set[str] = set()  # Each may have a file that `fetch_last_copy` missed.
+        self.is_bypassed = False  # By `fetch_file`, for a process that fills the mirrors.
         self._unreachable_urls: set[str] = set()
         self._downlink = downlink
         self._retry_times: dict[str, float] = {}  # By URL.
 
     def update_urls(self, network: NetworkDescription) -> None:
-        urls = network.mirror_urls + (network.archive.urls if network.archive else ())
+        stores = (item.urls for item in (network.archive_policy, network.archive) if item)
+        urls = itertools.chain(network.mirror_urls, *stores)
         self._retry_times = {url: self._retry_times.get(url, 0.0) for url in urls}
 
     async def fetch_file(
@@ -156,7 +159,7 @@ class MirrorSet:
     ) -> T | None:
         """Complete `path`, or return None and leave what has arrived for the replicas to resume."""
         for url, retry_time in list(self._retry_times.items()):
-            if (start_time := time.monotonic()) < retry_time:
+            if (start_time := time.monotonic()) < retry_time or self.is_bypassed:
                 continue
             try:
                 return await self._fetch_url(

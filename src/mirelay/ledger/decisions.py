@@ -126,7 +126,7 @@ def _decide_validator_request(
 def _decide_operator_request(
     state: LedgerState, signer: str, request: commands.OperatorRequest
 ) -> list[Event]:
-    if signer != state.genesis.operator_key:
+    if signer != state.genesis.operator_key and not archives.is_delegated(state, signer, request):
         raise RequestError(ErrorCode.UNAUTHORIZED, f"Signer {signer} is not the operator.")
     match request:
         case commands.FundPool():
@@ -151,6 +151,8 @@ def _decide_operator_request(
             return [events.MirrorsChanged(request.urls)]
         case commands.SetEnrollment():
             return administration.set_enrollment(state, request)
+        case commands.SetArchivePolicy():
+            return [events.ArchivePolicyChanged(request.policy)]
         case commands.ArchiveVersions():
             return archives.archive_versions(state, request)
         case commands.ReplaceMember():

@@ -3,12 +3,23 @@
 journal/undo.md has the reasons for undoing a version by appending another.
 """
 
+import math
 from collections.abc import Callable, Iterator
 
+from mirelay.protocol.network import Genesis
 from mirelay.protocol.records import Version
 
-# Checkpoints add 11% to segments of 2.25 bits per parameter (journal/weight-checkpoints.md).
 CHECKPOINT_INTERVAL = 128
+# A turn has half of `max_upload_bytes`, so checkpoints add at most an eighth to the segments.
+_MAX_CHECKPOINT_TO_UPLOAD_RATIO = 8
+_MAX_INTERVAL_FACTOR = 8  # It bounds the replay of an old version (journal/weight-checkpoints.md).
+
+
+def get_retention_interval(genesis: Genesis) -> int:
+    """Return the multiple of `CHECKPOINT_INTERVAL` at which replicas keep old checkpoints."""
+    max_bytes = _MAX_CHECKPOINT_TO_UPLOAD_RATIO * genesis.parameters.max_upload_bytes
+    factor = math.ceil(genesis.weights.size_bytes / max_bytes)
+    return CHECKPOINT_INTERVAL * min(factor, _MAX_INTERVAL_FACTOR)
 
 
 def iterate_lineage(get_version: Callable[[int], Version], version: int) -> Iterator[Version]:

@@ -22,6 +22,7 @@ from mirelay.protocol.network import Genesis, Member, Parameters, RecipeRecord, 
 from mirelay.protocol.pay import Cohort
 from mirelay.protocol.records import (
     Archive,
+    ArchivePolicy,
     Challenge,
     Closure,
     Evaluation,
@@ -95,6 +96,7 @@ class LedgerState(Struct, kw_only=True):
     public_blob_hashes: Table[str, None] = field(default_factory=Table)
     mirror_urls: tuple[str, ...] = ()
     archive: Archive | None = None
+    archive_policy: ArchivePolicy | None = None
     open_challenges: dict[int, Challenge] = field(default_factory=dict)
     last_challenge_id: int = 0
     # Of versions in the lineage, oldest first. Their number is logarithmic in its length.
@@ -385,6 +387,8 @@ class LedgerState(Struct, kw_only=True):
                 self.enrollment_revision += 1
             case events.MirrorsChanged():
                 self.mirror_urls = event.urls
+            case events.ArchivePolicyChanged():
+                self.archive_policy = event.policy
             case events.VersionsArchived():
                 self.archive = event.archive
             case events.CreditsWithdrawn():

@@ -55,6 +55,7 @@ from mirelay.protocol.commands import (
     OperatorRequest,
     RevertVersion,
     RotateSecret,
+    SetArchivePolicy,
     SetEnrollment,
     SetExcluded,
     SetMirrors,
@@ -66,7 +67,7 @@ from mirelay.protocol.config_files import ConfigError, check_keys, load_config
 from mirelay.protocol.enrollment import Enrollment, Sponsorship
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Member, Parameters, RecipeRecord, Role
-from mirelay.protocol.records import Archive, Receipt
+from mirelay.protocol.records import Archive, ArchivePolicy, Receipt
 from mirelay.protocol.rules_versions import (
     MAX_RULES_VERSION,
     require_known_rules,
@@ -402,6 +403,9 @@ class Operator:
 
     async def set_mirrors(self, urls: tuple[str, ...]) -> Receipt:
         return await self._submit_request(SetMirrors(urls))
+
+    async def set_archive_policy(self, policy: ArchivePolicy | None) -> Receipt:
+        return await self._submit_request(SetArchivePolicy(policy))
 
     async def record_archive(self, archive: Archive, first_verified_version: int) -> Receipt:
         """Replicas then delete their copies. `archiving.archive_versions` verifies them first."""

@@ -8,7 +8,16 @@ from msgspec import Meta, field, msgpack
 from mirelay.protocol.entries import HeadStatement, StoredEntry
 from mirelay.protocol.network import MIN_CLIENT_VERSION, Member, Parameters
 from mirelay.protocol.pay import PayOutlook
-from mirelay.protocol.records import Archive, Challenge, Evaluation, Ticket, Turn, Undo, Version
+from mirelay.protocol.records import (
+    Archive,
+    ArchivePolicy,
+    Challenge,
+    Evaluation,
+    Ticket,
+    Turn,
+    Undo,
+    Version,
+)
 from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.types import BlobReference, Hash, Identifier, Message, Natural, Positive, Text
 
@@ -55,6 +64,7 @@ class NetworkDescription(Message, frozen=True):
     members: tuple[Member, ...]  # Current members, after replacements.
     mirror_urls: tuple[str, ...] = ()
     archive: Archive | None = None
+    archive_policy: ArchivePolicy | None = None
 
 
 class Account(Message, frozen=True):

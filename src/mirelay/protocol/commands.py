@@ -11,7 +11,7 @@ from mirelay.protocol.averages import BiasRefit
 from mirelay.protocol.enrollment import Enrollment
 from mirelay.protocol.network import MIN_CLIENT_VERSION, Genesis, Member, Parameters, RecipeRecord
 from mirelay.protocol.reasons import EXACT_FINDING_CODES, Reason, Reasons
-from mirelay.protocol.records import Archive, Evaluation
+from mirelay.protocol.records import Archive, ArchivePolicy, Evaluation
 from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.steering import Steering
 from mirelay.protocol.types import (
@@ -294,8 +294,12 @@ class SetEnrollment(_Request, frozen=True, tag="set_enrollment"):
     revision: Positive | msgspec.UnsetType = msgspec.UNSET
 
 
+class SetArchivePolicy(_Request, frozen=True, tag="set_archive_policy"):
+    policy: ArchivePolicy | None
+
+
 class ArchiveVersions(_Request, frozen=True, tag="archive_versions"):
-    """The operator has verified the archive's copies from `first_verified_version` on."""
+    """The signer has verified the archive's copies from `first_verified_version` on."""
 
     archive: Archive
     first_verified_version: Natural
@@ -334,6 +338,7 @@ OperatorRequest = (
     | RotateSecret
     | SetMirrors
     | SetEnrollment
+    | SetArchivePolicy
     | ArchiveVersions
     | AcceptRestore
 )

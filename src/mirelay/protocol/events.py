@@ -14,6 +14,7 @@ from mirelay.protocol.network import Genesis, Member, Parameters, RecipeRecord
 from mirelay.protocol.reasons import Reason, Reasons, describe_reasons
 from mirelay.protocol.records import (
     Archive,
+    ArchivePolicy,
     Audit,
     Challenge,
     Deferral,
@@ -111,6 +112,10 @@ class MirrorsChanged(Message, frozen=True, tag="mirrors_changed"):
 
 class EnrollmentChanged(Message, frozen=True, tag="enrollment_changed"):
     enrollment: Enrollment
+
+
+class ArchivePolicyChanged(Message, frozen=True, tag="archive_policy_changed"):
+    policy: ArchivePolicy | None
 
 
 class VersionsArchived(Message, frozen=True, tag="versions_archived"):
@@ -284,6 +289,7 @@ Event = (
     | SecretRotated
     | MirrorsChanged
     | EnrollmentChanged
+    | ArchivePolicyChanged
     | VersionsArchived
     | Transfer
     | VoucherRedeemed

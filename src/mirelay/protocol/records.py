@@ -15,6 +15,7 @@ from mirelay.protocol.types import (
     MirrorUrl,
     Natural,
     Positive,
+    PublicKey,
 )
 
 REFUSED_REASON_CODE = "refused"
@@ -215,6 +216,14 @@ class Archive(Message, frozen=True, omit_defaults=True):
     @property
     def urls(self) -> tuple[str, ...]:
         return (self.url, self.second_url) if self.second_url else (self.url,)
+
+
+class ArchivePolicy(Message, frozen=True):
+    """`archiver_key` may archive all but the newest `keep_count` versions, at exactly `urls`."""
+
+    urls: tuple[MirrorUrl, MirrorUrl]
+    keep_count: Positive
+    archiver_key: PublicKey
 
 
 class Challenge(Message, frozen=True):

@@ -22,6 +22,7 @@ _LOGGED_EVENTS = {
     events.MemberReplaced,
     events.SecretRotated,
     events.MirrorsChanged,
+    events.ArchivePolicyChanged,
     events.VersionsArchived,
 }
 _SUMMARY_FIELDS = (

@@ -321,6 +321,7 @@ class LedgerMachine(RuleBasedStateMachine):
         )
         driver.send(OPERATOR, commands.SetEnrollment(Enrollment()))
         driver.send(OPERATOR, commands.SetMirrors((archive.url,)))
+        driver.send(OPERATOR, commands.SetArchivePolicy(None))
         driver.send(OPERATOR, commands.ArchiveVersions(archive, 0))
         self.check_promises()
         assert self.oracle.closures.keys() == self.oracle.assignments.keys()

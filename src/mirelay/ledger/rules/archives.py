@@ -1,4 +1,4 @@
-"""The operator's record that old versions are in an archive, so that replicas may drop them."""
+"""The record that old versions are in an archive, so that replicas may drop them."""
 
 from collections.abc import Iterable
 
@@ -13,6 +13,17 @@ def get_archive_limit(max_version: int, open_turns: Iterable[Turn]) -> int:
     """Checking or undoing an open turn must not depend on the archive."""
     limit = min([max_version, *(turn.parent_version for turn in open_turns)])
     return limit - limit % CHECKPOINT_INTERVAL
+
+
+def is_delegated(state: LedgerState, signer: str, request: commands.OperatorRequest) -> bool:
+    """Return whether the archive policy lets `signer` send `request` instead of the operator."""
+    return (
+        isinstance(request, commands.ArchiveVersions)
+        and (policy := state.archive_policy) is not None
+        and (signer, request.archive.urls) == (policy.archiver_key, policy.urls)
+        and request.archive.version_count
+        <= max(len(state.versions) - policy.keep_count, state.archived_count)
+    )
 
 
 def archive_versions(state: LedgerState, request: commands.ArchiveVersions) -> list[events.Event]:

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import secrets
 import tempfile
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
 from pathlib import Path
 
@@ -24,7 +24,7 @@ _logger = logging.getLogger(__name__)
 
 
 class ArchiveCopier:
-    """`stored_sizes` has the listing of each store. Pass the versions in ascending order.
+    """`stored_sizes` may have the listing of each store. Pass archived versions in their order.
 
     A file joins `lost_keys` only if each store lacks it or has other content. An unreachable
     store raises `OSError`. Without `is_hashed`, a listed file of the right size counts as intact.
@@ -33,7 +33,7 @@ class ArchiveCopier:
     def __init__(
         self,
         client: NetworkClient,
-        stored_sizes: dict[ObjectStore, dict[str, int]],
+        stored_sizes: dict[ObjectStore, dict[str, int] | None],
         archived_count: int,
     ) -> None:
         self.uploaded_count = 0
@@ -43,6 +43,25 @@ class ArchiveCopier:
         self._stored_sizes = stored_sizes
         self._archived_count = archived_count
         self._lost_versions: set[int] = set()  # Archived, and impossible to rebuild.
+
+    def require_no_loss(self, *, is_loss_accepted: bool) -> None:
+        if self.read_errors:
+            raise OSError(
+                "The other archived files are repaired, and nothing more was archived. If a "
+                "store keeps failing on one of these, delete it there, so that it counts as "
+                "lost:\n" + "\n".join(self.read_errors)
+            )
+        if self.lost_keys and not is_loss_accepted:
+            raise ValueError(
+                f"{len(self.lost_keys)} archived files are missing or corrupt in both "
+                f"stores.{describe_failed_urls(self._client.mirrors.failed_urls)} "
+                "Nothing more was archived. Copy them to either store, or pass "
+                "--accept-data-loss to continue without them:\n" + "\n".join(self.lost_keys)
+            )
+
+    async def copy_version(self, version: Version, *, is_hashed: bool = True) -> None:
+        await self.copy_segments(version, is_hashed=is_hashed)
+        await self.copy_checkpoint(version, is_hashed=is_hashed)
 
     async def copy_segments(self, version: Version, *, is_hashed: bool = True) -> None:
         is_archived = version.version < self._archived_count
@@ -74,7 +93,8 @@ class ArchiveCopier:
         listed_stores = [
             store
             for store, sizes in self._stored_sizes.items()
-            if sizes.get(file.key) == file.size_bytes
+            if (await store.find_size(file.key) if sizes is None else sizes.get(file.key))
+            == file.size_bytes
         ]
         if not is_hashed and len(listed_stores) == len(self._stored_sizes):
             return True
@@ -103,7 +123,8 @@ class ArchiveCopier:
                 if store not in intact_stores:
                     await store.upload_object(file.key, source_path)
                     await _verify_object(store, file, copy_path)
-                    sizes[file.key] = file.size_bytes
+                    if sizes is not None:
+                        sizes[file.key] = file.size_bytes
                     self.uploaded_count += 1
         return True
 
@@ -124,6 +145,10 @@ class ArchiveCopier:
             except FileRefusedError:
                 return False
         return await _download_file(file, path)
+
+
+def describe_failed_urls(urls: Iterable[str]) -> str:
+    return "".join(f" {url} failed, and may still have them." for url in sorted(urls))
 
 
 async def _require_readable_store(store: ObjectStore, path: Path) -> None:

@@ -66,11 +66,13 @@ class ObjectStore:
         return f"disk {path.parent.name if (path / 'partition').exists() else path.name}"
 
     async def contains(self, key: str) -> bool:
+        return await self.find_size(key) is not None
+
+    async def find_size(self, key: str) -> int | None:
         # S3 answers 403 for an absent key to a user who may not list the bucket.
         with self._report_errors(), suppress(FileNotFoundError, PermissionDeniedError):
-            await _send_request(lambda: self._store.head_async(key))
-            return True
-        return False
+            return (await _send_request(lambda: self._store.head_async(key)))["size"]
+        return None
 
     async def list_sizes(self, prefix: str) -> dict[str, int]:
         """Return the size of each object below the directory `prefix`, by key."""
@@ -122,9 +124,15 @@ class ObjectStore:
             raise OSError(f"Cannot access {self.location}: {' '.join(cause.split())}") from error
 
 
+def open_stores(location: str, second_location: str) -> tuple[ObjectStore, ObjectStore]:
+    return ObjectStore(location), ObjectStore(second_location, "SECOND_")
+
+
 async def _limit_wait(operation: Awaitable[T], transfer_s: float = 0) -> T:
     """obstore's own timeout must suffice for the largest object, so it detects no silence."""
-    return await asyncio.wait_for(operation, _SILENCE_TIMEOUT_S + transfer_s)
+    # `wait_for` of Python 3.11 discards a cancellation that coincides with the result.
+    async with asyncio.timeout(_SILENCE_TIMEOUT_S + transfer_s):
+        return await operation
 
 
 async def _send_request(send: Callable[[], Awaitable[T]], transfer_s: float = 0) -> T:

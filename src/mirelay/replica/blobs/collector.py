@@ -11,7 +11,8 @@ from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.storage.blobs import BlobStore
 
 _COLLECTION_INTERVAL_S = 10.0
-_MAX_DELETION_S = 0.1  # For each pass, because deletions block the event loop.
+_MAX_DELETION_S = 0.01  # For each pass, because deletions block the event loop.
+_BACKLOG_INTERVAL_S = 0.05  # After a pass that has reached that limit.
 
 _logger = logging.getLogger(__name__)
 
@@ -24,8 +25,10 @@ async def collect_garbage(
 ) -> NoReturn:
     core = runtime.core
     previous_unused_names: set[str] = set()
+    has_backlog = False
     while True:
-        await asyncio.sleep(_COLLECTION_INTERVAL_S)
+        await asyncio.sleep(_BACKLOG_INTERVAL_S if has_backlog else _COLLECTION_INTERVAL_S)
+        has_backlog = False
         try:
             partial_names = await asyncio.to_thread(store.list_partial_names)
         except OSError as error:
@@ -39,10 +42,9 @@ async def collect_garbage(
         unused_names = unnamed_hashes.union(partial_names) - used_names
         # No await from here on: nothing may start to use a blob before it is deleted.
         deadline = time.monotonic() + _MAX_DELETION_S
-        for name in unused_names & previous_unused_names:
-            if time.monotonic() > deadline:
-                break
-            if is_protected(name):
+        expired_names = unused_names & previous_unused_names
+        while expired_names and time.monotonic() < deadline:
+            if is_protected(name := expired_names.pop()):
                 continue
             # Waiting for a thread's fsync would delay consensus messages.
             with store.try_lock(name) as is_locked:
@@ -54,4 +56,5 @@ async def collect_garbage(
                         store.discard_partial(name)
                 except OSError as error:
                     _logger.warning("Cannot delete the unused blob %s: %s", name, error)
-        previous_unused_names = unused_names
+        has_backlog = bool(expired_names)
+        previous_unused_names = expired_names or unused_names

@@ -73,11 +73,11 @@ class ReadApi:
 
     async def get_network(self, request: web.Request) -> web.Response:
         ledger = self._core.get_ledger()
-        members = tuple(ledger.state.members.values())
+        state, members = ledger.state, tuple(ledger.state.members.values())
         genesis_entry = ledger.genesis_entry.to_stored_entry()
         return create_json_response(
             api.NetworkDescription(
-                genesis_entry, members, ledger.state.mirror_urls, ledger.state.archive
+                genesis_entry, members, state.mirror_urls, state.archive, state.archive_policy
             )
         )
 
