@@ -131,8 +131,11 @@ async def test_buffer_returns_to_the_newest_kept_turn(
         SimpleNamespace(turn_id=2, parent_version=undone_version - 1),
         UndoTerms(records[-1], 100, 100, False),
     )
-    report = await undo.undo_turn(client, None, worker, reader, turn, terms)
-    assert report.weights_hash == weights[expected].compute_hash()
+    runner = undo.UndoRunner(client, None, worker, reader, lambda: reader)
+    for _ in range(2):  # The second job repeats the decision.
+        report = await runner.run_job(SimpleNamespace(turn=turn, undo=terms))
+        assert report.weights_hash == weights[expected].compute_hash()
+        monkeypatch.setattr(undo, "create_inverse", None)
 
 
 def test_average_lacks_the_parameters_and_the_buffer_of_an_undone_turn():

@@ -20,11 +20,11 @@ async def test_audit_goes_to_a_validator_with_all_deltas_if_one_exists(
 ):
     read_version = DeltaRecorder._read_version
 
-    async def skip_first_version(recorder, history, metric, version, replay):
+    async def skip_first_version(recorder, history, metric, version, *arguments):
         is_incomplete = int(recorder._path.parts[-3][-1]) in incomplete_indexes
         if is_incomplete and version == 1:
             return False
-        return await read_version(recorder, history, metric, version, replay)
+        return await read_version(recorder, history, metric, version, *arguments)
 
     monkeypatch.setattr(DeltaRecorder, "_read_version", skip_first_version)
     script_gate(monkeypatch)

@@ -1,9 +1,15 @@
 from unittest.mock import AsyncMock, Mock
 
+import pytest
+
 from mirelay.validator.gradients import GradientCache
 
 
-async def test_gradient_is_refreshed_at_growing_intervals(monkeypatch):
+@pytest.mark.parametrize(
+    ("has_audits", "expected"),
+    [(True, [0, 2, 4, 8, 16, 24, 32, 40, 50, 62, 77, 96]), (False, [0, 4, 12, 28, 44, 66, 98])],
+)
+async def test_gradient_is_refreshed_at_growing_intervals(monkeypatch, has_audits, expected):
     versions, gradient = [], Mock(example_count=1024)
 
     async def list_lineage(version, count):
@@ -17,6 +23,8 @@ async def test_gradient_is_refreshed_at_growing_intervals(monkeypatch):
     cache = GradientCache(AsyncMock(list_lineage=list_lineage))
     for version in range(100):
         await cache.refresh_gradient(worker, version)
-    assert versions == [0, 2, 4, 8, 16, 24, 32, 40, 48, 56, 64, 72, 81, 91]
-    assert await cache.find_gradient(worker, 91 + 32) is gradient
-    assert await cache.find_gradient(worker, 91 + 33) is None
+        if has_audits:
+            await cache.get_audit_gradient(worker, version)
+    assert versions == expected
+    assert await cache.find_gradient(worker, expected[-1] + 71) is gradient
+    assert await cache.find_gradient(worker, expected[-1] + 72) is None

@@ -1,11 +1,15 @@
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import pytest
 import torch
 
+from mirelay.protocol.evaluations import create_evaluation
 from mirelay.tasks.compute.backend import Backend
+from mirelay.tasks.training.quality import measure_quality
+from mirelay.validator.evaluations import Evaluator
 from mirelay.validator.worker import PausableRunner, Worker
 from tests.support.tasks.backbones import load_inputs
 from tests.tasks.backbone_models import save_model
@@ -17,12 +21,32 @@ def inputs(tmp_path):
     runner, weights, _ = load_inputs(save_model(tmp_path / "model", "transformers", "vit"))
     write_photos(tmp_path / "secret" / runner.task.class_names[0], range(6))
     dataset = runner.task.load_dataset(tmp_path / "secret")
-    worker = Worker(Mock(), None, None)
-    worker.runner, worker.secret_data = PausableRunner(runner.task, may_run := Mock()), dataset
-    return SimpleNamespace(worker=worker, weights=weights, wait=may_run.wait)
+    with ThreadPoolExecutor(1) as executor:
+        worker = Worker(Mock(), None, executor, first_worker=Mock())
+        worker.may_run, worker.secret_data, worker.secret_data_hash = Mock(), dataset, "hash"
+        worker.runner = PausableRunner(runner.task, worker.may_run)
+        yield SimpleNamespace(worker=worker, weights=weights, wait=worker.may_run.wait)
 
 
-def test_both_passes_wait_for_permission_within_a_batch(inputs):
+async def test_evaluation_and_bias_refit_share_one_pass(inputs, monkeypatch):
+    worker, weights, sizes = inputs.worker, inputs.weights, []
+    task = worker.runner.task
+    loss, metrics = measure_quality(worker.runner, weights, worker.secret_data, np.arange(6))
+    compute_logits = task.compute_logits
+
+    def count_examples(model, batch):
+        sizes.append(len(batch["labels"]))
+        return compute_logits(model, batch)
+
+    monkeypatch.setattr(task, "compute_logits", count_examples)
+    average = Mock(weights=weights, list_versions=lambda: [1])
+    evaluator = Evaluator(None, worker, Mock(get_average=AsyncMock(return_value=average)))
+    evaluation, refit = await evaluator.evaluate_average(1)
+    assert evaluation == create_evaluation(1, 1, loss, metrics["accuracy"])
+    assert (refit.version, sizes) == (1, [2, 6])  # The first two find the output layer.
+
+
+async def test_both_passes_wait_for_permission_within_a_batch(inputs):
     runner, counts = inputs.worker.runner, []
 
     def run_both_passes(model, batch):
@@ -34,7 +58,7 @@ def test_both_passes_wait_for_permission_within_a_batch(inputs):
         counts.append(inputs.wait.call_count)
 
     batch = inputs.worker.secret_data.load_batch(np.arange(2))
-    runner.map_batches(inputs.weights, [batch], run_both_passes)
+    await inputs.worker.run_function(runner.map_batches, inputs.weights, [batch], run_both_passes)
     assert min(np.diff(counts)) > 4
 
 

@@ -46,7 +46,7 @@ async def test_validator_leaves_a_cancelled_undo(tmp_path, monkeypatch, caplog):
         finally:
             has_ended.set()
 
-    monkeypatch.setattr("mirelay.validator.process.undo_turn", wait_for_archive)
+    monkeypatch.setattr("mirelay.validator.undo.UndoRunner.run_job", wait_for_archive)
     async with run_network(tmp_path, lease_ms=100_000) as network:
         account = await network.create_account(balance=4 * BALANCE)
         while (await network.client.get_head()).version < 2:

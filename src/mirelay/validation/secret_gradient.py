@@ -21,7 +21,8 @@ from mirelay.weights.model_weights import FloatArray, Weights
 GRADIENT_INTERVAL = 8
 MAX_GRADIENT_EXAMPLE_COUNT = 65_536
 
-_BASE_EXAMPLE_COUNT, _EXAMPLES_PER_VERSION = 4096, 64
+_MIN_EXAMPLE_COUNT, _EXAMPLES_PER_VERSION = 1024, 64
+_INTERVAL_DIVISOR = 4  # With 2, audits measured a quarter less gain (journal/validator-pace.md).
 _BIAS_PENALTY = 0.5  # Keeps the bias of a class without secret examples finite.
 _MAX_ITERATION_COUNT = 20
 _MAX_LOGIT_COUNT = 1 << 23
@@ -43,13 +44,13 @@ class SecretGradient(NamedTuple):
 
 def count_gradient_examples(secret_data: Dataset, version: int) -> int:
     """A later turn has a smaller benefit, so measuring it needs more examples."""
-    count = max(_BASE_EXAMPLE_COUNT, _EXAMPLES_PER_VERSION * version)
+    count = max(_MIN_EXAMPLE_COUNT, _EXAMPLES_PER_VERSION * version)
     return min(len(secret_data), count, MAX_GRADIENT_EXAMPLE_COUNT)
 
 
 def compute_gradient_interval(version: int) -> int:
     """Return the number of versions after `version` that its gradient serves."""
-    return min(max(GRADIENT_INTERVAL, version // GRADIENT_INTERVAL), max(version, 2))
+    return min(max(GRADIENT_INTERVAL, version // _INTERVAL_DIVISOR), max(version, 2))
 
 
 def compute_secret_gradient(

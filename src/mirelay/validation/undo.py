@@ -43,7 +43,7 @@ def create_inverse(
     A restore discards all later turns for good, so `parent` must be clearly better than both the
     result and `head`. If `parent` is undone itself, buffers return to `ancestor` instead.
     """
-    base = parent if ancestor is None else dataclasses.replace(parent, buffers=ancestor.buffers)
+    base = select_base(parent, ancestor)
     indices = generator.permutation(len(secret_data))
     percent = terms.max_percent
     if terms.min_percent < percent:
@@ -51,17 +51,26 @@ def create_inverse(
         candidates = (subtract_delta(head, base, child, item / 100) for item in percents)
         losses = _compare_losses(runner, secret_data, indices[-_SEARCH_EXAMPLE_COUNT:], candidates)
         percent = percents[losses.sum(axis=1).argmin()]
-    target = subtract_delta(head, base, child, percent / 100)
-    segments, weights = encode_turn(
-        head, terms.head.weights_hash, NO_TURN_ID, target, _BITS_PER_PARAMETER
-    )
+    inverse = encode_inverse(terms, head, base, child, percent)
     if terms.can_restore:
         parent_losses, *other_losses = _compare_losses(
-            runner, secret_data, indices[:_CHECK_EXAMPLE_COUNT], (parent, weights, head)
+            runner, secret_data, indices[:_CHECK_EXAMPLE_COUNT], (parent, inverse.weights, head)
         )
         if all(_is_clearly_lower(parent_losses, losses) for losses in other_losses):
             return None
-    return CheckedInverse(percent, segments, weights)
+    return inverse
+
+
+def select_base(parent: Weights, ancestor: Weights | None) -> Weights:
+    return parent if ancestor is None else dataclasses.replace(parent, buffers=ancestor.buffers)
+
+
+def encode_inverse(
+    terms: UndoTerms, head: Weights, base: Weights, child: Weights, percent: int
+) -> CheckedInverse:
+    target = subtract_delta(head, base, child, percent / 100)
+    arguments = head, terms.head.weights_hash, NO_TURN_ID, target, _BITS_PER_PARAMETER
+    return CheckedInverse(percent, *encode_turn(*arguments))
 
 
 def _compare_losses(

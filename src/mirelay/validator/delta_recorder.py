@@ -2,8 +2,9 @@
 
 import asyncio
 import sqlite3
+import threading
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
 import numpy as np
@@ -17,9 +18,11 @@ from mirelay.tasks.photos.cache import is_damage_error
 from mirelay.validation.delta_history import METRIC_POWERS, DeltaHistory
 from mirelay.validation.undone_copies import list_baseline_versions
 from mirelay.validator.lost_versions import LostVersions
+from mirelay.validator.pausing import PauseMode
 from mirelay.validator.replay import VersionReplay
 from mirelay.validator.versions import VersionReader
 
+_GATE_LAG = 4  # The background may not have read so many versions yet. A gate does without them.
 _MAX_PENDING_COUNT = 64  # Of versions that an audit may have to read first.
 
 
@@ -36,8 +39,13 @@ class DeltaRecorder:
         lost_versions: LostVersions,
         path: Path,
         seed: int | None = None,
+        may_run: threading.Event | None = None,
     ) -> None:
-        """`create_reader` receives the name of the reader's directory."""
+        """`create_reader` receives the name of the reader's directory.
+
+        Sketches that no gate needs are computed only while `may_run` is set.
+        """
+        self._may_run = may_run
         self._client, self._create_reader = client, create_reader
         self._lost_versions = lost_versions
         self._reader = create_reader("history-weights", lost_versions)
@@ -59,9 +67,8 @@ class DeltaRecorder:
             with self.open_history(metric) as history:
                 versions = self._exclude_skipped(history.list_incomplete_versions(last_version))
                 try:
-                    await self._read_versions(
-                        history, metric, self._track_pending(versions), self._reader
-                    )
+                    pending = self._track_pending(versions)
+                    await self._read_versions(history, metric, pending, self._reader, self._may_run)
                 finally:
                     self._pending_count = 0
 
@@ -78,11 +85,12 @@ class DeltaRecorder:
         with self.open_history(metric) as history:
             if not (undone := history.list_undone_versions()):
                 return False
-            compared = {*undone, *list_baseline_versions(history, last_version)}
+            baseline = list_baseline_versions(history, last_version)
+            compared = {*undone, *(item for item in baseline if item < last_version - _GATE_LAG)}
             versions = [item for item in history.list_unread_versions() if item in compared]
             if versions := self._exclude_skipped(versions):
                 reader = self._create_reader("undone-weights", self._lost_versions)
-                await self._read_versions(history, metric, versions, reader)
+                await self._read_versions(history, metric, versions, reader, None)
         return True
 
     async def retry_versions(self, last_version: int, metric: Metric) -> bool:
@@ -96,7 +104,8 @@ class DeltaRecorder:
             reader = self._create_reader("retried-weights", lost_versions)
             replay = VersionReplay(self._client, reader, lost_versions, fails_fast=False)
             results = [
-                await self._read_version(history, metric, item, replay) for item in sorted(versions)
+                await self._read_version(history, metric, item, replay, self._may_run)
+                for item in sorted(versions)
             ]
         return not all(results)
 
@@ -159,15 +168,25 @@ class DeltaRecorder:
             yield version
 
     async def _read_versions(
-        self, history: DeltaHistory, metric: Metric, versions: Iterable[int], reader: VersionReader
+        self,
+        history: DeltaHistory,
+        metric: Metric,
+        versions: Iterable[int],
+        reader: VersionReader,
+        may_run: threading.Event | None,
     ) -> None:
         replay = VersionReplay(self._client, reader, self._lost_versions, fails_fast=True)
         for version in versions:
-            if not await self._read_version(history, metric, version, replay):
+            if not await self._read_version(history, metric, version, replay, may_run):
                 self._skipped_versions.add(version)
 
     async def _read_version(
-        self, history: DeltaHistory, metric: Metric, version: int, replay: VersionReplay
+        self,
+        history: DeltaHistory,
+        metric: Metric,
+        version: int,
+        replay: VersionReplay,
+        may_run: threading.Event | None,
     ) -> bool:
         parent, child = await replay.find_weights(version - 1), await replay.find_weights(version)
         if parent is None or child is None:
@@ -176,7 +195,9 @@ class DeltaRecorder:
 
         def add_delta() -> None:
             delta = child.parameters - parent.parameters
-            history.add_sketch(version, history.create_sketch(metric, delta))
+            with PauseMode(may_run) if may_run else nullcontext():
+                sketch = history.create_sketch(metric, delta)
+            history.add_sketch(version, sketch)
 
         await asyncio.to_thread(add_delta)
         return True

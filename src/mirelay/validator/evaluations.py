@@ -2,6 +2,7 @@
 
 import numpy as np
 from msgspec import UNSET, UnsetType
+from torch import Tensor
 
 from mirelay.client.errors import InvalidResponseError
 from mirelay.client.network_client import NetworkClient
@@ -9,6 +10,7 @@ from mirelay.protocol import averages
 from mirelay.protocol.commands import ReportEvaluation
 from mirelay.protocol.evaluations import create_evaluation
 from mirelay.protocol.records import Evaluation, Turn
+from mirelay.tasks.classification import compute_class_metrics
 from mirelay.tasks.task import Dataset
 from mirelay.tasks.training.bias_refit import fit_bias_offsets
 from mirelay.tasks.training.quality import measure_quality
@@ -40,15 +42,25 @@ class Evaluator:
         runner, weights = worker.runner, average.weights
 
         def measure_average(dataset: Dataset) -> tuple[Evaluation, averages.BiasRefit | UnsetType]:
-            indices = select_evaluation_indices(dataset)
-            loss, metrics = measure_quality(
-                runner, weights, dataset, indices, allows_slow_metrics=True
-            )
+            indices, outputs = select_evaluation_indices(dataset), list[Tensor]()
+            order = np.random.default_rng(0).permutation(len(dataset))  # It starts with `indices`.
+
+            def keep_outputs(logits: Tensor, labels: Tensor) -> None:
+                outputs.extend((logits[: len(indices)], labels[: len(indices)]))
+
+            arguments = runner, weights, dataset, order[:_MAX_REFIT_EXAMPLE_COUNT], keep_outputs
+            offsets = fit_bias_offsets(*arguments) if version else None
+            if outputs and runner.is_built_in:  # A custom task can define other metrics.
+                losses, values = compute_class_metrics(*outputs)
+                loss = float(losses.double().mean())
+                metrics = {"accuracy": float(values["accuracy"].double().mean())}
+            else:
+                loss, metrics = measure_quality(
+                    runner, weights, dataset, indices, allows_slow_metrics=True
+                )
             rates = metrics.get("accuracy"), metrics.get("word_error_rate")
             count = max(len(average.list_versions()), 1)
             evaluation = create_evaluation(version, count, loss, *rates)
-            indices = np.random.default_rng(0).permutation(len(dataset))[:_MAX_REFIT_EXAMPLE_COUNT]
-            offsets = fit_bias_offsets(runner, weights, dataset, indices) if version else None
             if offsets is None or len(offsets.values) > averages.MAX_BIAS_COUNT:
                 return evaluation, UNSET
             steps = np.nan_to_num(offsets.values * averages.BIAS_STEPS_PER_UNIT).round()

@@ -14,7 +14,7 @@ from mirelay.validator.worker import Worker
 
 _MAX_GRADIENT_COUNT = 2  # Audits lag behind the gate.
 _MAX_INTERVAL_COUNT = 3  # The age at which a gradient is no longer used.
-_AUDIT_INTERVAL_COUNT = 2  # An audit does not wait for the refresh that follows the first.
+_GATE_INTERVAL_COUNT = 2  # The age at which a validator without audits refreshes it.
 
 
 @dataclass
@@ -32,6 +32,7 @@ class GradientCache:
         self._reader = reader
         self._entries = deque[_Entry](maxlen=_MAX_GRADIENT_COUNT)
         self._lock = asyncio.Lock()
+        self._audited_version = -1  # The parent of the latest audited turn.
 
     async def find_gradient(
         self, worker: Worker, version: int, interval_count: int = _MAX_INTERVAL_COUNT
@@ -49,13 +50,16 @@ class GradientCache:
         return None
 
     async def get_audit_gradient(self, worker: Worker, version: int) -> SecretGradient:
-        gradient = await self.find_gradient(worker, version, _AUDIT_INTERVAL_COUNT)
+        self._audited_version = version
+        gradient = await self.find_gradient(worker, version)
         return gradient or await self.refresh_gradient(worker, version)
 
     async def refresh_gradient(self, worker: Worker, version: int) -> SecretGradient:
-        """Compute a gradient at `version`, unless one is less than an interval old."""
+        """Compute a gradient at `version`, unless a recent one exists."""
         async with self._lock:
-            if gradient := await self.find_gradient(worker, version, 1):
+            last_version = max((entry.version for entry in self._entries), default=0)
+            interval_count = 1 if self._audited_version >= last_version else _GATE_INTERVAL_COUNT
+            if gradient := await self.find_gradient(worker, version, interval_count):
                 return gradient
             (record,) = await self._reader.list_lineage(version, 1)
             anchor = (await self._reader.get_average(version)).weights.copy()

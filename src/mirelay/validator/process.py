@@ -52,13 +52,14 @@ from mirelay.validator.secret_data import has_rotated_data
 from mirelay.validator.segments import SegmentPrefetcher
 from mirelay.validator.steering import SteeringRunner
 from mirelay.validator.terms import TermsReader
-from mirelay.validator.undo import undo_turn
+from mirelay.validator.undo import UndoRunner
 from mirelay.validator.usage import UsageRecorder
 from mirelay.validator.versions import RecentWeights, VersionReader
 from mirelay.validator.worker import PREFIX_CACHE_NAME, Worker
 from mirelay.weights.model_weights import Weights
 
-_HEAD_POLL_INTERVAL_S = 2.0  # A gate replays the versions since the last poll itself.
+_HEAD_POLL_INTERVAL_S = 0.5  # A gate replays the versions since the last poll itself.
+_BACKGROUND_POLL_INTERVAL_S = 2.0
 _LEASE_RENEWAL_S = 1.0
 _RETRY_DELAY_S = 1.0
 _MAX_ARCHIVE_RETRY_DELAY_S = 300.0
@@ -71,9 +72,10 @@ _OBSOLETE_VERDICT_CODES = (
 )
 _FATAL_ERRORS = (RequestError, HistoryDivergedError, UpgradeRequiredError, FrozenWeightsError)
 _NETWORK_ERRORS = (NetworkUnavailableError, InvalidResponseError)
-_GATE_KINDS = (JobKind.GATE, JobKind.UNDO)  # Submissions wait for them.
-_STEERING_KINDS = (JobKind.STEERING,)
-_REVIEW_KINDS = tuple(kind for kind in JobKind if kind not in _GATE_KINDS + _STEERING_KINDS)
+# Each other kind has its own poll and worker, so that no long job delays it.
+_REVIEW_KINDS = tuple(
+    kind for kind in JobKind if kind not in (JobKind.GATE, JobKind.UNDO, JobKind.STEERING)
+)
 
 _logger = logging.getLogger(__name__)
 
@@ -104,6 +106,7 @@ async def _run_workers(config: ValidatorConfig, key: SigningKey, observer: Obser
         ThreadPoolExecutor(1, "review") as review_executor,
         ThreadPoolExecutor(1, "steering") as steering_executor,
         ThreadPoolExecutor(1, "gradient") as gradient_executor,
+        ThreadPoolExecutor(1, "undo") as undo_executor,
     ):
         is_reachable = not has_learned_urls(config)
         while not is_reachable:  # A restore can have lost the moves of all replicas.
@@ -123,6 +126,7 @@ async def _run_workers(config: ValidatorConfig, key: SigningKey, observer: Obser
                 Worker(config, task, review_executor, gate_worker),
                 Worker(config, task, steering_executor, gate_worker),
                 Worker(config, task, gradient_executor, gate_worker),
+                Worker(config, task, undo_executor, gate_worker),
             )
             try:
                 await _Validator(config, key, client, genesis, workers).serve_network()
@@ -138,20 +142,23 @@ class _Validator:
         key: SigningKey,
         client: NetworkClient,
         genesis: Genesis,
-        workers: tuple[Worker, Worker, Worker, Worker],
+        workers: tuple[Worker, ...],
     ) -> None:
         self._directory = config.data_directory
         self._secret_path = config.secret_data
         self._key = key
         self._client = client
         self._workers = workers
-        self._gate_worker, self._review_worker, self._steering_worker, self._gradient_worker = (
-            workers
-        )
+        self._gate_worker, self._review_worker, self._steering_worker = workers[:3]
+        self._gradient_worker, self._undo_worker = workers[3:]
         self._recent = RecentWeights(genesis.weights.size_bytes)
         self._lost_versions = LostVersions(client)
         self._recorder = DeltaRecorder(
-            client, self._create_reader, self._lost_versions, self._directory / "sketches.sqlite"
+            client,
+            self._create_reader,
+            self._lost_versions,
+            self._directory / "sketches.sqlite",
+            may_run=self._review_worker.may_run,
         )
         self._head_reader = self._create_reader("weights", updates_recent=True)
         self._segments = SegmentPrefetcher(client, self._directory / "uploads")
@@ -184,7 +191,15 @@ class _Validator:
         reviews = JobRunner(client, review_worker, review_reader, terms, gradients, auditor)
         steering_reader = self._create_reader("steering-weights")
         steering = SteeringRunner(client, self._key, self._steering_worker, steering_reader, terms)
+        undos = UndoRunner(
+            client,
+            self._key,
+            self._undo_worker,
+            self._head_reader,
+            lambda: self._create_reader("undo-weights", LostVersions(client)),
+        )
         await self._wait_for_secret(steering.worker)
+        await self._wait_for_secret(undos.worker)
         # The leader assigns turns once a validator polls, so the first poll waits for the replay.
         await self._prepare_gates(gates)
         review_worker.copy_backend(gate_worker)
@@ -198,9 +213,10 @@ class _Validator:
                 self._retry_deltas(terms),
                 self._refresh_gradients(gradients),
                 self._prefetch_segments(),
-                self._serve_jobs(gates, _GATE_KINDS, usage),
+                self._serve_jobs(gates, (JobKind.GATE,), usage),
+                self._serve_jobs(undos, (JobKind.UNDO,), usage),
                 self._serve_jobs(reviews, _REVIEW_KINDS, usage),
-                self._serve_jobs(steering, _STEERING_KINDS, usage),
+                self._serve_jobs(steering, (JobKind.STEERING,), usage),
             )
         finally:
             await segments.discard_segments()
@@ -269,17 +285,17 @@ class _Validator:
         while True:
             async with _suppress_transient_error("Prefetching the metric"):
                 await terms.fetch_terms()
-                await asyncio.sleep(_HEAD_POLL_INTERVAL_S)
+                await asyncio.sleep(_BACKGROUND_POLL_INTERVAL_S)
 
     async def _record_deltas(self, terms: TermsReader) -> NoReturn:
         while True:
             async with _suppress_transient_error("Recording the versions' deltas"):
                 version = (await self._client.get_head()).version
                 await self._recorder.record_versions(version, (await terms.fetch_terms()).metric)
-                await asyncio.sleep(_HEAD_POLL_INTERVAL_S)
+                await asyncio.sleep(_BACKGROUND_POLL_INTERVAL_S)
 
     async def _retry_deltas(self, terms: TermsReader) -> NoReturn:
-        delay_s = _HEAD_POLL_INTERVAL_S
+        delay_s = _BACKGROUND_POLL_INTERVAL_S
         while True:
             await asyncio.sleep(delay_s)
             async with _suppress_transient_error("Recording the skipped versions' deltas"):
@@ -287,18 +303,20 @@ class _Validator:
                 version = (await self._client.get_head()).version
                 metric = (await terms.fetch_terms()).metric
                 if not await self._recorder.retry_versions(version, metric):
-                    delay_s = _HEAD_POLL_INTERVAL_S
+                    delay_s = _BACKGROUND_POLL_INTERVAL_S
 
     async def _refresh_gradients(self, gradients: GradientCache) -> NoReturn:
-        worker = self._gradient_worker
+        worker, is_first = self._gradient_worker, True
         while True:
             async with self._recover_from_failure("Computing the secret gradient", worker):
                 if worker.secret_data_hash != self._gate_worker.secret_data_hash:
                     await self._wait_for_secret(worker)
                 worker.copy_backend(self._gate_worker)
-                version = (await self._client.get_head()).version
-                await gradients.refresh_gradient(worker, version)
-                await asyncio.sleep(_HEAD_POLL_INTERVAL_S)
+                status = await self._client.get_status()
+                lag = status.audit_backlog if is_first else 0  # The first serves those audits too.
+                await gradients.refresh_gradient(worker, max(status.version - lag, 0))
+                is_first = False
+                await asyncio.sleep(_BACKGROUND_POLL_INTERVAL_S)
 
     async def _prefetch_segments(self) -> NoReturn:
         while True:
@@ -324,7 +342,7 @@ class _Validator:
                     _logger.info("Switched to the secret dataset %s.", worker.secret_data_hash)
                     continue
                 if job is not None:
-                    if worker is self._steering_worker:
+                    if worker in (self._steering_worker, self._undo_worker):
                         worker.copy_backend(self._gate_worker)
                     await run_until_first_exit(
                         self._complete_job(runner, job),
@@ -414,7 +432,7 @@ class _Validator:
                 await self._client.poll_job(job.job_id, kinds=kinds)
 
     async def _wait_until_undo_ends(self, job: Job) -> None:
-        """Gates wait for an undo's job, so it must not outlast `cancel-undo` or a revert."""
+        """Later undos wait for this job, so it must not outlast `cancel-undo` or a revert."""
         while True:
             await asyncio.sleep(_LEASE_RENEWAL_S)
             async with _suppress_transient_error(f"Checking whether {job.job_id} is due"):
@@ -429,18 +447,11 @@ class _Validator:
         if job.kind is JobKind.GATE:
             self._gated_version = job.turn.parent_version + 1
             self._is_gating.set()
-        with self._pause_background_work() if job.kind in _GATE_KINDS else nullcontext():
-            if job.undo is None:
-                try:
-                    verdict = await runner.run_job(job)
-                except AuditDeclinedError as error:
-                    return _logger.info("Offering %s to other validators: %s", job.job_id, error)
-            else:
-                # An undo cannot skip a version, so each attempt asks the archive again.
-                reader = self._create_reader("undo-weights", LostVersions(self._client))
-                verdict = await undo_turn(
-                    self._client, self._key, runner.worker, reader, job.turn, job.undo
-                )
+        with self._pause_background_work() if job.kind is JobKind.GATE else nullcontext():
+            try:
+                verdict = await runner.run_job(job)
+            except AuditDeclinedError as error:
+                return _logger.info("Offering %s to other validators: %s", job.job_id, error)
         # A handoff waits for an acceptance, which costs nobody credits.
         is_acceptance = isinstance(verdict, ReportGate) and verdict.finding is None
         await verify_frozen_blobs(self._client, computes_hashes=not is_acceptance)

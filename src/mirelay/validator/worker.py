@@ -1,16 +1,15 @@
-"""A thread that evaluates the model. Gates, reviews, steering and gradients each have one."""
+"""A thread that evaluates the model. Each kind of work has one."""
 
 import asyncio
 import threading
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import CancelledError, ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext
 from typing import ParamSpec
 
 import numpy as np
 import torch
 from blake3 import blake3
-from torch.autograd.graph import saved_tensors_hooks
 from torch.utils._pytree import tree_leaves
 
 from mirelay.protocol.network import TaskSpecification
@@ -29,6 +28,7 @@ from mirelay.tasks.training.runner import Losses, ModelRunner
 from mirelay.validation.public_limits import GateLimits
 from mirelay.validation.recent_copies import CopyDetector
 from mirelay.validation.secret_sample import SecretSample, evaluate_parts, select_evaluation_indices
+from mirelay.validator.pausing import PauseMode
 from mirelay.validator.secret_data import load_secret_data
 from mirelay.weights.model_weights import Weights
 
@@ -36,12 +36,14 @@ PREFIX_CACHE_NAME = "prefix-cache"
 
 _MAX_NORM_RATIO = 1.5
 _KEY_EXAMPLE_COUNT = 32
+# Larger activations leave the heap, and a gate waits longer for the running operator.
+_LARGE_PARAMETER_COUNT, _LARGE_MODEL_BATCH_SIZE = 10_000_000, 32
 
 _P = ParamSpec("_P")
 
 
 class PausableRunner(ModelRunner):
-    """Starts a batch, or either pass through a layer, only while `may_run` is set."""
+    """Starts a batch only while `may_run` is set."""
 
     def __init__(
         self, task: Task, may_run: threading.Event, on_batch: Callable[[], None] = lambda: None
@@ -51,6 +53,12 @@ class PausableRunner(ModelRunner):
         self._may_run = may_run
         self.forward_count = 0
         self.is_built_in = isinstance(task, PretrainedTask | PhotoClassTask)
+
+    @property
+    def max_evaluation_batch_size(self) -> int:
+        size = super().max_evaluation_batch_size
+        is_large = self.is_built_in and self.manifest.parameter_count >= _LARGE_PARAMETER_COUNT
+        return min(size, _LARGE_MODEL_BATCH_SIZE) if is_large else size
 
     def compute_losses(
         self, weights: Weights, dataset: Dataset, indices: Indices, *, seed: int = 0
@@ -64,21 +72,7 @@ class PausableRunner(ModelRunner):
         batches: Iterable[Batch],
         function: Callable[[torch.nn.Module, Batch], T],
     ) -> list[T]:
-        def run_batch(model: torch.nn.Module, batch: Batch) -> T:
-            with ExitStack() as stack, saved_tensors_hooks(torch.Tensor.detach, self._wait_to_run):
-                for module in model.modules():
-                    if isinstance(module, torch.nn.Linear | torch.nn.Conv2d):
-                        hook = module.register_forward_pre_hook(lambda *_: self._wait_to_run(None))
-                        stack.enter_context(hook)
-                return function(model, batch)
-
-        # Hooks can change a custom model's behavior: torch.func refuses them, for example.
-        batches = map(self._start_batch, batches)
-        return super().map_batches(weights, batches, run_batch if self.is_built_in else function)
-
-    def _wait_to_run(self, value: T) -> T:
-        self._may_run.wait()
-        return value
+        return super().map_batches(weights, map(self._start_batch, batches), function)
 
     def start_step(self) -> None:
         """Wait for `may_run`, and report progress. Call it before each training step."""
@@ -158,7 +152,14 @@ class Worker:
     async def run_function(
         self, function: Callable[_P, T], *arguments: _P.args, **keywords: _P.kwargs
     ) -> T:
-        future = self._executor.submit(function, *arguments, **keywords)
+        # A mode can change a custom model's behavior, so that pauses only between batches.
+        is_pausable = self._first_worker and self.secret_data_hash and self.runner.is_built_in
+
+        def call_function() -> T:
+            with PauseMode(self.may_run) if is_pausable else nullcontext():
+                return function(*arguments, **keywords)
+
+        future = self._executor.submit(call_function)
         self.pending_call_count += 1
         try:
             return await asyncio.wrap_future(future)

@@ -1,6 +1,7 @@
 """Refits the biases of a classifier's output layer (journal/bias-refit.md)."""
 
 import math
+from collections.abc import Callable
 from typing import NamedTuple, cast
 
 import numpy as np
@@ -46,7 +47,11 @@ def find_head(runner: ModelRunner, weights: Weights, dataset: Dataset) -> str | 
 
 
 def fit_bias_offsets(
-    runner: ModelRunner, weights: Weights, dataset: Dataset, indices: Indices | None = None
+    runner: ModelRunner,
+    weights: Weights,
+    dataset: Dataset,
+    indices: Indices | None = None,
+    on_logits: Callable[[Tensor, Tensor], None] = lambda logits, labels: None,
 ) -> BiasOffsets | None:
     """Run one forward pass. Return None unless a classifier's output layer has a trained bias."""
     if (
@@ -60,6 +65,7 @@ def fit_bias_offsets(
         lambda model, batch: (task.compute_logits(model, batch).float(), batch["labels"].long()),
     )
     logits, labels = map(torch.cat, zip(*results, strict=True))
+    on_logits(logits, labels)
     return BiasOffsets(name, fit_logit_offsets(logits, labels).numpy())
 
 
