@@ -35,8 +35,9 @@ class ScriptedAuthor:
         self._client, self._key = client, key
         self._get_weights, self._on_child = get_weights, on_child
         self._reply = self._head = None  # The latter is a version, its hash and its weights.
+        self._ready_time = None
 
-    async def take_turn(self):
+    async def take_turn(self, training_s=0.0):
         """Return once the submission is committed, or the turn has ended without one."""
         while True:
             reply = self._reply = await send_poll(self._client, self._key, self._create_presence)
@@ -45,6 +46,8 @@ class ScriptedAuthor:
             if reply.state is QueueState.WAITING:
                 await asyncio.sleep(reply.poll_interval_ms / 1000)
                 continue
+            if reply.turn and self._ready_time is None:
+                self._ready_time = time.monotonic() + training_s
             if self._head is None or self._head[0] != reply.head_version:
                 head = reply.head_version, reply.head_hash
                 self._head = *head, await self._run_with_polls(self._get_weights(*head))
@@ -68,7 +71,8 @@ class ScriptedAuthor:
         reply, weights_hash = self._reply, self._head and self._head[1]
         turn_id = reply.turn.turn_id if reply and reply.turn else None
         sequence, revision = time.time_ns() >> 10, reply and reply.revision
-        return Presence("device", sequence, weights_hash, turn_id, float(bool(turn_id)), revision)
+        is_ready = self._ready_time is not None and time.monotonic() >= self._ready_time
+        return Presence("device", sequence, weights_hash, turn_id, float(is_ready), revision)
 
     async def _submit_delta(self, turn_id):
         client, (version, parent_hash, parent) = self._client, self._head

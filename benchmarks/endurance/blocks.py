@@ -81,7 +81,10 @@ class BlockTable:
             sizes_mb = await _measure_directory(node.data_directory)
             log_name = DataDirectory(node.data_directory).log_path.name
             log_mb = sum(size for name, size in sizes_mb.items() if name.startswith(log_name))
-            samples.append((f"Disk of {node.name} without the log, MB", sizes_mb.total() - log_mb))
+            other_mb = sizes_mb.total() - log_mb
+            samples.append((f"Disk of {node.name} without the log, MB", other_mb))
+            other_mb -= sizes_mb[DataDirectory(node.data_directory).state_snapshot_path.name]
+            samples.append((f"Disk without log and state of {node.name}, MB", other_mb))
             if node.index == 0:
                 samples.append(("Log of replica-0, MB", log_mb))
                 samples += [

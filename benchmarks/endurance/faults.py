@@ -3,10 +3,12 @@
 import random
 import time
 
+from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.simulation.faults.actions.injection import Injection, wait_until
 from mirelay.simulation.faults.actions.registry import run_action
 from mirelay.simulation.faults.schedule import draw_faults, select_nodes
 from mirelay.simulation.faults.settings import FaultKind, RandomFaults
+from mirelay.simulation.faults.sync_journal import SyncJournal, get_content_key, get_entry_key
 from mirelay.simulation.history import FaultInjected
 
 RESTART_KINDS = (FaultKind.KILL, FaultKind.POWER_LOSS, FaultKind.TORN_WRITE, FaultKind.EMPTY_DISK)
@@ -26,6 +28,22 @@ RANDOM_FAULTS = RandomFaults(
 )
 # A restart would hide a leak of memory, so this replica has none.
 LONG_LIVED_NAME = "replica-0"
+
+
+class RocksDbJournal(SyncJournal):
+    """RocksDB calls fsync from C++, which the launcher cannot see.
+
+    Without this, each power loss would tear its synced files, and cause a replay of the whole log.
+    """
+
+    def __init__(self, node):
+        super().__init__(node.control_directory)
+        self._directory = DataDirectory(node.data_directory).state_snapshot_path
+
+    def load_keys(self):
+        paths = list(self._directory.glob("*"))
+        keys = {*map(get_entry_key, paths), *(get_content_key(path.stat()) for path in paths)}
+        return super().load_keys() | keys
 
 
 class FaultSeries:
@@ -55,6 +73,7 @@ class FaultSeries:
         is_leader_affected = testbed.find_leader() in nodes
         for node in nodes:
             node.active_kinds.add(kind)
+            node.journal = RocksDbJournal(node)
         has_fired = await run_action(
             kind, Injection(testbed, nodes, duration_s, self._generator, ())
         )

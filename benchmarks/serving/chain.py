@@ -10,7 +10,7 @@ import numpy as np
 
 from benchmarks.scripted_turns import ScriptedAuthor, accept_all_turns
 from benchmarks.serving.crowds import poll_accounts
-from benchmarks.serving.preparation import FRONT_COUNT
+from benchmarks.serving.preparation import FRONT_COUNT, TURN_S
 from benchmarks.serving.schedule import GAP_S, run_until, sleep_until, start_process
 from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.operator.configuration.layout import NetworkLayout
@@ -32,7 +32,7 @@ async def run_members(clients, directory, calls, end_time):
             author = ScriptedAuthor(
                 client, key, lambda version, _: synchronizer.get_weights(version)
             )
-            await author.take_turn()
+            await author.take_turn(TURN_S)
         shutil.rmtree(directory / str(index), ignore_errors=True)
 
     async def receive_calls():

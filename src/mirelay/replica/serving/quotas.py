@@ -40,8 +40,8 @@ class RateLimit:
         """Take tokens, even into debt, since a cost may be known only after the work."""
         now = time.monotonic()
         self._full_times[key] = max(self._full_times.pop(key, now), now) + cost / self._rate_per_s
-        if len(self._full_times) > MAX_KEY_COUNT:
-            self._full_times.popitem(last=False)
+        while len(self._full_times) > MAX_KEY_COUNT or next(iter(self._full_times.values())) < now:
+            self._full_times.popitem(last=False)  # A full bucket equals an absent one.
 
 
 class ConcurrencyLimit:
