@@ -20,9 +20,8 @@ from tests.support.models import create_specification, create_stub_model
 
 BATCH_LENGTH = 500
 DEPOSIT = 400
-FRONT_COUNT = (
-    600  # The tickets that can be called during a run. They poll from the chain's machine.
-)
+# These tickets poll from the members' machine. The draw stays among them for 540 versions.
+FRONT_COUNT = 800
 PARAMETERS = {
     "pipeline_depth": 4,
     "slot_ms": 2000,

@@ -83,11 +83,11 @@ def test_promise_check_records_a_paid_turn(tmp_path):
 def test_serving(tmp_path):
     command, directory = ("-m", "benchmarks.serving"), tmp_path / "network"
     run_python(*command, "create-network", directory, "127.0.0.1", f"--port={SERVING_PORT}")
-    run_python(*command, "register-accounts", directory, "--ticket-count=610")
+    run_python(*command, "register-accounts", directory, "--ticket-count=810")
     schedule = (directory, time.time() + 30, "downloads:5:4")
     roles = [
         ("run-replica", "--replica-id=0", "--interface=lo"),
-        ("run-crowd", "--replica-id=0", "--online-count=610"),
+        ("run-crowd", "--replica-id=0", "--online-count=810"),
         ("run-members",),
         ("run-validator",),
     ]
