@@ -40,7 +40,8 @@ def check_promises(directory, replica_id=None):
             f"{sum(turn['forfeited'] for turn in turns)} credits lost"
         )
     # Every replica is observed, but each on its own machine.
-    minority_prefix = f"only {int(replica_id is not None)} of {ledger.replica_count} replicas"
+    replica_count = len(ledger.list_members("replica"))
+    minority_prefix = f"only {int(replica_id is not None)} of {replica_count} replicas"
     violations = [
         violation
         for violation in find_violations(ledger, history)

@@ -28,6 +28,7 @@ def create_client(statuses):
 
     return AsyncMock(
         replica_count=len(statuses),
+        replica_ids=range(len(statuses)),
         generations={},
         get_replica_status=get_replica_status,
         record_confirmation=Mock(),

@@ -15,13 +15,13 @@ def list_used_replicas(rates, replica_id, bytes_per_s):
 
 @pytest.mark.parametrize("earlier_bytes_per_s", [None, 10_000])
 def test_slow_downlink_tries_each_replica_once(earlier_bytes_per_s):
-    rates = DownloadRates(3)
+    rates = DownloadRates(range(3))
     if earlier_bytes_per_s:
         rates.record_complete_range(0, earlier_bytes_per_s)
     assert list_used_replicas(rates, 0, [100, 110, 90]) == [0, 1, 2, 1]
 
 
 def test_failed_replica_is_not_tried_again():
-    rates = DownloadRates(2)
+    rates = DownloadRates(range(2))
     rates.record_failure(1)
     assert list_used_replicas(rates, 0, [100, 0]) == [0]

@@ -210,7 +210,7 @@ async def test_observer_receives_refused_and_successful_attempts(mock):
 
 
 def test_reads_rotate_over_near_replicas_until_those_fail():
-    selector = ReplicaSelector(4)
+    selector = ReplicaSelector(range(4))
 
     def select_replicas():
         return {selector.select_replica(None, (), {}) for _ in range(8)}
@@ -243,7 +243,7 @@ async def test_write_reaches_a_far_majority_if_the_near_replica_names_no_leader(
 
 
 def test_replica_that_was_only_busy_is_measured_again():
-    selector = ReplicaSelector(2)
+    selector = ReplicaSelector(range(2))
     selected_ids = []
     for read_number in range(60):
         selected_ids.append(replica_id := selector.select_replica(None, (), {}))

@@ -26,7 +26,7 @@ async def test_called_device_stops_preferring_a_replica_that_refuses_reads(
         if replica_id == 0:
             raise RequestError(error_code, "Replica 0 cannot serve the read.")
 
-    transport, selector = MagicMock(index=0, send_attempt=send_attempt), ReplicaSelector(3)
+    transport, selector = MagicMock(index=0, send_attempt=send_attempt), ReplicaSelector(range(3))
     transport.policy.compute_backoff_s.return_value, selector.nearest_id = 0, 0
     call = ApiCall("GET", "/v1/status", MagicMock(), min_index=min_index)
     for _ in range(2):

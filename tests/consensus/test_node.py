@@ -117,9 +117,7 @@ def test_overwriting_a_committed_entry_raises(node):
         node.receive(make_append(3, term=3), 0)
 
 
-@pytest.mark.parametrize(
-    "fields", [{"source": 0}, {"source": 3}, {"target": 2}, {"nonce_vector": (10,)}]
-)
+@pytest.mark.parametrize("fields", [{"source": 0}, {"source": 256}, {"target": 2}])
 def test_misaddressed_message_changes_nothing(node, fields):
     with pytest.raises(InvalidMessageError):
         node.receive(replace(VOTE_REQUEST, **fields), 0)
@@ -135,7 +133,7 @@ def test_invalid_proposals_are_refused(node):
 
 @pytest.mark.parametrize(
     ("arguments", "name"),
-    [((0, 2), "replica_count"), ((3, 3), "replica_id"), ((0, 3, 700), "heartbeat_interval_ms")],
+    [((0, 0), "replica_count"), ((3, 3), "replica_id"), ((0, 3, 700), "heartbeat_interval_ms")],
 )
 def test_invalid_config_names_the_parameter(arguments, name):
     with pytest.raises(ValueError, match=name):

@@ -96,7 +96,7 @@ LEADER_ID = 2
 class ScriptedClient:
     """Returns the overviews in order, and then blocks."""
 
-    replica_count = 3
+    replica_ids = range(3)
 
     def __init__(self, responses):
         self.responses = list(responses)

@@ -6,7 +6,7 @@ import itertools
 import logging
 import ssl
 from collections import Counter
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, Self, cast
 
 from mirelay.client.calls import ApiCall, Observer, Response, create_json_decoder
@@ -23,7 +23,7 @@ from mirelay.client.failover import (
 from mirelay.client.generation_file import GenerationFile
 from mirelay.client.history_tracker import HistoryTracker
 from mirelay.client.link import Link
-from mirelay.client.membership import Membership, get_replica_generations
+from mirelay.client.membership import Membership, get_replica_generations, list_replica_ids
 from mirelay.client.mirrors import MirrorSet
 from mirelay.client.replica_selector import ReplicaSelector
 from mirelay.client.retry_policy import RetryPolicy
@@ -82,10 +82,10 @@ class BaseClient:
         is_internal: bool = False,
         allows_unconfirmed_start: bool = False,
     ) -> None:
-        if not invite.urls:
+        if not (replica_ids := list_replica_ids(invite.urls)):
             raise ValueError("The invite has no replica URLs.")
         self.network_id = invite.network_id
-        self.replica_count = len(invite.urls)
+        self._selector = ReplicaSelector(replica_ids)
         self.link = Link()
         self.mirrors = MirrorSet(self.link.downlink)
         self._timeout_s = timeout_s
@@ -93,7 +93,9 @@ class BaseClient:
         # Until a majority has answered, reads are unconfirmed: their server may have a revoked key.
         # A validator asks all replicas anyway, and plain HTTP has no certificate to revoke.
         self._needs_majority_contact = (
-            not is_internal and self.replica_count > 1 and invite.urls[0].startswith("https:")
+            not is_internal
+            and self.replica_count > 1
+            and invite.urls[replica_ids[0]].startswith("https:")
         )
         self.has_majority_contact = not self._needs_majority_contact
         self._allows_unconfirmed_start = allows_unconfirmed_start
@@ -102,7 +104,6 @@ class BaseClient:
         self._parameters: dict[int, Parameters] = {}  # By revision.
         self._recipes: dict[int, RecipeRecord] = {}
         self._steering_records: dict[int, Steering] = {}
-        self._selector = ReplicaSelector(self.replica_count)
         self.retry_policy = RetryPolicy(is_internal)
         self._history = HistoryTracker(min_index, checkpoint_file)
         self._transport = Transport(
@@ -113,7 +114,7 @@ class BaseClient:
             observer,
             self._check_replacement_count,
         )
-        self._download_rates = DownloadRates(self.replica_count)
+        self._download_rates = DownloadRates(replica_ids)
         self._upload_router = UploadRouter(self._transport, self._selector, self.link.uplink)
 
     async def __aenter__(self) -> Self:
@@ -152,6 +153,15 @@ class BaseClient:
         return self._transport.index
 
     @property
+    def replica_ids(self) -> Sequence[int]:
+        """The voters that this client knows of. Removed replicas leave gaps."""
+        return self._selector.replica_ids
+
+    @property
+    def replica_count(self) -> int:
+        return len(self.replica_ids)
+
+    @property
     def needs_confirmation(self) -> bool:
         """Whether a read may be older than one of another process with `checkpoint_file`."""
         return self._history.needs_confirmation
@@ -167,7 +177,7 @@ class BaseClient:
 
     @property
     def urls(self) -> tuple[str, ...]:
-        """The URLs of the invite, updated with the replacements that this client has seen."""
+        """The URLs of the invite, updated with the changes of members that this client has seen."""
         return tuple(self._transport.urls)
 
     @property
@@ -214,14 +224,14 @@ class BaseClient:
             asyncio.create_task(
                 self._transport.send_attempt(REPLICA_STATUS_CALL, item, MAX_SILENCE_TIMEOUT_S)
             )
-            for item in range(self.replica_count)
+            for item in self.replica_ids
         ]
         try:
             for task in asyncio.as_completed(tasks, timeout=timeout_s):
                 with contextlib.suppress(AttemptError, RequestError, TimeoutError):
                     status = await task
                     current_count += status.is_serving and status.leader_id is not None
-                if 2 * current_count > self.replica_count:
+                if 2 * current_count > len(tasks):
                     break
         finally:
             for other_task in tasks:
@@ -229,7 +239,7 @@ class BaseClient:
             await asyncio.gather(*tasks, return_exceptions=True)
         if self._membership.may_lack_revocations:
             await self.learn_revocations()
-        has_majority = 2 * current_count > self.replica_count
+        has_majority = 2 * current_count > len(tasks)
         self.has_majority_contact |= has_majority
         return has_majority
 
@@ -254,13 +264,13 @@ class BaseClient:
         async def fetch_report(replica_id: int) -> None:
             with contextlib.suppress(NetworkUnavailableError, RequestError, HistoryDivergedError):
                 description = await self._call_replica(call, replica_id)
-                reports.append(get_replica_generations(description.members))
+                reports.append(get_replica_generations(description))
 
-        await asyncio.gather(*map(fetch_report, range(self.replica_count)))
+        await asyncio.gather(*map(fetch_report, self.replica_ids))
         return reports
 
     async def get_network(self, *, min_index: int = 0) -> NetworkDescription:
-        """Return the verified description, and adopt the URLs of replaced replicas."""
+        """Return the verified description, and adopt the URLs of its replicas."""
 
         def decode(response: Response) -> NetworkDescription:
             description = LenientDecoder(NetworkDescription).decode(response.body)
@@ -271,7 +281,7 @@ class BaseClient:
             await self.learn_revocations()
         call = ApiCall("GET", "/v1/network", decode, min_index=min_index)
         description = await self._execute_call(call)
-        if not get_replica_generations(description.members) <= self.generations:
+        if not get_replica_generations(description) <= self.generations:
             await self.learn_revocations()  # They may include the server of `description`.
             description = await self._execute_call(call)
         first_members = cast(Genesis, self._genesis).members
@@ -281,7 +291,10 @@ class BaseClient:
             self.urls,
             has_checkpoint_file=self._has_checkpoint_file,
         )
-        self._membership.adopt_members(description.members, self._transport.urls)
+        self._membership.adopt_members(description, self._transport.urls)
+        if (replica_ids := list_replica_ids(self.urls)) != self.replica_ids:
+            self._selector.set_replica_ids(replica_ids)
+            self._download_rates = DownloadRates(replica_ids)
         self.mirrors.update_urls(description)
         return description
 
@@ -296,7 +309,7 @@ class BaseClient:
         Raise `NetworkUnavailableError` as soon as every replica has failed or refused.
         It is a `FileRefusedError` if each of them has answered `storage_unavailable`.
         """
-        replica_ids, failures, refusal_count = range(self.replica_count), [], 0
+        replica_ids, failures, refusal_count = self.replica_ids, [], 0
         tasks = [asyncio.create_task(self._poll_file(path, item)) for item in replica_ids]
         try:
             for task in asyncio.as_completed(tasks, timeout=_REBUILD_TIMEOUT_S):

@@ -25,12 +25,12 @@ async def confirm_current_view(
     deadline = time.monotonic() + timeout_s
     while True:
         try:
-            generations = Counter(client.generations)
+            generations, replica_ids = Counter(client.generations), client.replica_ids
             status = await _fetch_newest_status(client)
             # A follower applies an entry only after the leader has acknowledged it.
             index = status.applied_index if status.is_leader else status.last_index
             await client.get_network(min_index=index)
-            if client.generations != generations:
+            if (client.generations, client.replica_ids) != (generations, replica_ids):
                 raise NetworkUnavailableError("A replaced replica may have been counted.")
             client.record_confirmation()
             return status.replica_id
@@ -46,7 +46,7 @@ async def _fetch_newest_status(client: BaseClient) -> ReplicaStatus:
     statuses: dict[int, ReplicaStatus] = {}
     quorum: list[ReplicaStatus] = []
     errors = ""
-    tasks = [asyncio.create_task(client.get_replica_status(i)) for i in range(client.replica_count)]
+    tasks = [asyncio.create_task(client.get_replica_status(i)) for i in client.replica_ids]
     try:
         for next_task in asyncio.as_completed(tasks):
             try:

@@ -130,7 +130,7 @@ class CallExecution(Generic[T]):
                 self._call, replica_id, self._silence_timeout_s, on_progress
             )
 
-        for replica_id in range(self._selector.replica_count):
+        for replica_id in self._selector.replica_ids:
             self._attempts[asyncio.create_task(send_attempt(replica_id))] = replica_id
         self._next_attempt_time = time.monotonic() + HEDGE_DELAY_S
 
@@ -296,9 +296,9 @@ class CallExecution(Generic[T]):
         self._preferred_id = None
         if self._call.needs_leader and self._selector.leader_id == replica_id:
             self._selector.leader_id = None
-        if self._failure_count % self._selector.replica_count == 0:
+        if self._failure_count % len(self._selector.replica_ids) == 0:
             # A suspected replica may be the only one that can answer this call.
-            self._preferred_id = random.randrange(self._selector.replica_count)
+            self._preferred_id = random.choice(self._selector.replica_ids)
         now = time.monotonic()
         is_shed = isinstance(error, AttemptError) and error.is_shed
         if is_shed:

@@ -1,11 +1,12 @@
-"""A client's view of the network's members, whose URLs and keys change with a replacement."""
+"""A client's view of the network's members, which the operator adds, replaces and removes."""
 
 import logging
 from collections import Counter
 from collections.abc import Callable, Sequence
 
 from mirelay.client.generation_file import GenerationFile
-from mirelay.protocol.network import Member, Role, count_replica_replacements
+from mirelay.protocol.api import NetworkDescription
+from mirelay.protocol.network import Member, Role
 from mirelay.protocol.tls import NodeIdentity
 
 _logger = logging.getLogger(__name__)
@@ -80,7 +81,8 @@ class Membership:
             return
         first_urls = {item.index: item.url for item in first_members if item.role is Role.REPLICA}
         earlier_urls: dict[int, list[str]] = {}
-        for index, generation in get_replica_generations(members).items():
+        generations = {item.index: item.generation for item in members if item.role is Role.REPLICA}
+        for index, generation in generations.items():
             if generation > 0 and index < len(urls):
                 earlier_urls[index] = [url for url in (urls[index], first_urls.get(index)) if url]
             elif has_checkpoint_file:
@@ -90,17 +92,22 @@ class Membership:
         except OSError as error:
             _logger.warning("Cannot store the earlier URLs of replaced replicas: %s", error)
 
-    def adopt_members(self, members: Sequence[Member], urls: list[str]) -> None:
-        """Write the URLs of replaced replicas into `urls`, and have them stored."""
-        self.members, self._replacement_count = members, count_replica_replacements(members)
-        self.record_generations(get_replica_generations(members))
-        for member in members:
+    def adopt_members(self, network: NetworkDescription, urls: list[str]) -> None:
+        """Write the changes of the replicas into `urls`, and have them stored."""
+        generations = get_replica_generations(network)
+        self.members, self._replacement_count = network.members, generations.total()
+        self.record_generations(generations)
+        for member in network.removed_members:
+            if member.role is Role.REPLICA and member.index < len(urls):
+                urls[member.index] = ""
+        for member in network.members:
             url = member.internal_url if self._is_internal else member.url
             # Original members keep the URL of the invite, which may name a proxy.
             is_replacement = member.role is Role.REPLICA and member.generation > 0
             # A restored ledger can name the predecessor of a replica that runs.
             is_current = member.generation == self.generations[member.index]
-            if is_replacement and is_current and url is not None and member.index < len(urls):
+            if is_replacement and is_current and url is not None:
+                urls += [""] * (member.index + 1 - len(urls))
                 urls[member.index] = url
         if tuple(urls) != self._stored_urls:
             try:
@@ -111,5 +118,11 @@ class Membership:
                 self._stored_urls = tuple(urls)
 
 
-def get_replica_generations(members: Sequence[Member]) -> Counter[int]:
+def list_replica_ids(urls: Sequence[str]) -> list[int]:
+    return [index for index, url in enumerate(urls) if url]
+
+
+def get_replica_generations(network: NetworkDescription) -> Counter[int]:
+    """Their sum grows with each replacement, promotion and removal."""
+    members = (*network.members, *network.removed_members)
     return Counter({item.index: item.generation for item in members if item.role is Role.REPLICA})

@@ -308,8 +308,8 @@ class NetworkClient(BaseClient):
     async def poll_segment(self, version: int, on_progress: Callable[[int], None]) -> bytes | None:
         """Wait briefly for `version` at the nearest replica, and return its unverified segment."""
         selector, samples = self._selector, list[tuple[float, int]]()
-        replica_ids = (selector.nearest_id, selector.last_download_id, selector.leader_id, 0)
-        replica_id = next(item for item in replica_ids if item is not None)
+        replica_ids = (selector.nearest_id, selector.last_download_id, selector.leader_id)
+        replica_id = next((item for item in replica_ids if item is not None), self.replica_ids[0])
 
         def record_progress(byte_count: int) -> None:
             samples.append((time.monotonic(), byte_count))

@@ -55,7 +55,7 @@ async def fetch_best_overview(client: NetworkClient) -> Overview:
     first = await client.get_overview()
     if not _has_ledger_stall(first):
         return first
-    for replica_id in range(client.replica_count):
+    for replica_id in client.replica_ids:
         if replica_id != first.replica_id:
             overview = await client.get_overview(replica_id)
             if not _has_ledger_stall(overview):

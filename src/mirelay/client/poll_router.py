@@ -86,7 +86,7 @@ class PollRouter:
         executions = [self._execute_poll(self._immediate_call, math.inf)]
         if (route_id := selector.leader_id) is not None:
             leader_id = route_id if selector.unreachable_id is None else selector.unreachable_id
-            other_ids = set(range(selector.replica_count)) - {route_id}
+            other_ids = set(selector.replica_ids) - {route_id}
             executions += [self._send_copy(item, route_id, leader_id) for item in other_ids]
         return await run_until_first_exit(*executions)
 

@@ -4,7 +4,8 @@ import asyncio
 import math
 import random
 import time
-from collections.abc import Collection, Mapping
+from collections import Counter, defaultdict
+from collections.abc import Collection, Mapping, Sequence
 
 AVOIDANCE_S = 5.0  # How long reads avoid a replica that failed.
 FORWARDING_S = 30.0  # How long writes go through a follower before the leader is tried again.
@@ -16,17 +17,17 @@ _MIN_SAMPLE_COUNT = 2  # The first read includes the handshake.
 class ReplicaSelector:
     """What all calls of one client know about the leader and about failed replicas."""
 
-    def __init__(self, replica_count: int) -> None:
-        self.replica_count = replica_count
+    def __init__(self, replica_ids: Sequence[int]) -> None:
+        self.replica_ids = replica_ids  # Ascending.
         self.leader_id: int | None = None
         # Each further replica would cost a download a handshake and a TCP slow start.
         self.last_download_id: int | None = None
         self.nearest_id: int | None = None  # It answered the first read of a called device.
         self.failure_event = asyncio.Event()
-        self._next_replica_id = random.randrange(replica_count)
-        self._avoidance_end_times = [0.0] * replica_count
-        self._min_latencies_s = [math.inf] * replica_count
-        self._sample_counts = [0] * replica_count
+        self._next_replica_id = random.choice(replica_ids)
+        self._avoidance_end_times = defaultdict[int, float](float)
+        self._min_latencies_s: dict[int, float] = {}
+        self._sample_counts = Counter[int]()
         self._unreachable_id: int | None = None
         self._forwarding_end_time = self._next_check_time = 0.0
 
@@ -34,6 +35,15 @@ class ReplicaSelector:
     def unreachable_id(self) -> int | None:
         """While this is set, `leader_id` is the follower that forwards to that replica."""
         return self._unreachable_id if time.monotonic() < self._forwarding_end_time else None
+
+    def set_replica_ids(self, replica_ids: Sequence[int]) -> None:
+        for replica_id in set(self.replica_ids) - set(replica_ids):
+            self._min_latencies_s.pop(replica_id, None)
+            if replica_id in (self.leader_id, self._unreachable_id):
+                self.leader_id = self._unreachable_id = None
+            if replica_id in (self.last_download_id, self.nearest_id):
+                self.last_download_id = self.nearest_id = None
+        self.replica_ids = replica_ids
 
     def start_forwarding(self, unreachable_id: int, follower_id: int) -> None:
         self._unreachable_id, self.leader_id = unreachable_id, follower_id
@@ -70,12 +80,9 @@ class ReplicaSelector:
         `miss_counts` has the call's refusals that named no leader, by replica. The lowest count
         takes precedence over distance, because all near replicas can be in a minority.
         """
-        if preferred_id is not None and preferred_id not in busy_ids:
+        if preferred_id in self.replica_ids and preferred_id not in busy_ids:
             return preferred_id
-        rotation = [
-            (self._next_replica_id + offset) % self.replica_count
-            for offset in range(self.replica_count)
-        ]
+        rotation = sorted(self.replica_ids, key=lambda index: index < self._next_replica_id)
         candidates = [replica_id for replica_id in rotation if replica_id not in busy_ids]
         if not candidates:
             return None
@@ -93,7 +100,7 @@ class ReplicaSelector:
         return selected
 
     def record_leader(self, leader_id: int | None) -> None:
-        if leader_id is not None and 0 <= leader_id < self.replica_count:
+        if leader_id in self.replica_ids:
             self.leader_id = leader_id
 
     def record_success(self, replica_id: int, *, is_read: bool = False) -> None:
@@ -103,7 +110,8 @@ class ReplicaSelector:
             self.stop_forwarding()
 
     def record_latency(self, replica_id: int, latency_s: float) -> None:
-        self._min_latencies_s[replica_id] = min(self._min_latencies_s[replica_id], latency_s)
+        previous_s = self._min_latencies_s.get(replica_id, math.inf)
+        self._min_latencies_s[replica_id] = min(previous_s, latency_s)
         self._sample_counts[replica_id] += 1
 
     def record_failure(self, replica_id: int) -> None:
@@ -114,9 +122,10 @@ class ReplicaSelector:
 
     def _is_far(self, replica_id: int) -> bool:
         """A replica may have been only busy, so it is measured again, ever more rarely."""
-        sample_count = self._sample_counts[replica_id]
+        sample_count, latencies_s = self._sample_counts[replica_id], self._min_latencies_s
         return (
             sample_count >= _MIN_SAMPLE_COUNT
-            and math.log(sum(self._sample_counts), _RESAMPLING_FACTOR) < sample_count
-            and self._min_latencies_s[replica_id] > min(self._min_latencies_s) + NEAR_MARGIN_S
+            and math.log(self._sample_counts.total(), _RESAMPLING_FACTOR) < sample_count
+            and latencies_s.get(replica_id, 0)
+            > min(latencies_s.values(), default=0) + NEAR_MARGIN_S
         )

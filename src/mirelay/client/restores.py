@@ -14,10 +14,11 @@ from mirelay.client.checkpoint_file import CheckpointFile, CheckpointFileError
 from mirelay.client.confirmed_reads import confirm_current_view
 from mirelay.client.errors import HistoryDivergedError, NetworkUnavailableError
 from mirelay.client.generation_file import GenerationFile
+from mirelay.client.membership import list_replica_ids
 from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.checkpoints import LedgerPosition
 from mirelay.protocol.errors import RequestError
-from mirelay.protocol.network import Role
+from mirelay.protocol.network import Role, arrange_by_index
 from mirelay.protocol.tokens import Invite
 
 _MEMBERS_TIMEOUT_S = 10.0
@@ -40,7 +41,8 @@ async def find_restored_urls(
     A stored URL can come from a replacement that the restore lost. The candidates are a replica's
     `earlier_urls`, and then the ledger's URL. A replica with an empty list is known to have never
     been replaced, and keeps its URL, which may name a proxy that is down. `internal_context` has
-    the client certificate if `invite.urls` are the internal ports.
+    the client certificate if `invite.urls` are the internal ports. The result has exactly the
+    ledger's replicas, because a restore can also lose an addition or a removal.
     """
     urls, is_internal = list(invite.urls), internal_context is not None
     create_client = partial(NetworkClient, ssl_context=internal_context, is_internal=is_internal)
@@ -62,24 +64,25 @@ async def find_restored_urls(
 
     for candidates in itertools.zip_longest(*earlier_urls.values()):
         await adopt_reachable_urls(dict(zip(earlier_urls, candidates, strict=True)))
-    if missing_ids:
-        with contextlib.suppress(NetworkUnavailableError):
-            async with create_client(create_invite({}), timeout_s=_MEMBERS_TIMEOUT_S) as client:
-                members = (await client.get_network()).members
-            await adopt_reachable_urls(
-                {
-                    member.index: member.internal_url if is_internal else member.url
-                    for member in members
-                    if member.role is Role.REPLICA
-                }
-            )
-    return tuple(urls)
+    try:
+        async with create_client(create_invite({}), timeout_s=_MEMBERS_TIMEOUT_S) as client:
+            members = (await client.get_network()).members
+    except NetworkUnavailableError:
+        return tuple(urls)
+    ledger_urls = {
+        member.index: (member.internal_url if is_internal else member.url) or ""
+        for member in members
+        if member.role is Role.REPLICA
+    }
+    await adopt_reachable_urls(ledger_urls)
+    known_urls = dict(enumerate(urls))
+    return arrange_by_index({i: known_urls.get(i) or url for i, url in ledger_urls.items()}, "")
 
 
 async def _find_unreachable_ids(
     invite: Invite, create_client: Callable[[Invite], NetworkClient]
 ) -> set[int]:
-    replica_ids = set(range(len(invite.urls)))
+    replica_ids = set(list_replica_ids(invite.urls))
 
     async def probe_replica(replica_id: int) -> None:
         with contextlib.suppress(NetworkUnavailableError, RequestError):

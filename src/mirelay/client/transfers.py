@@ -169,7 +169,8 @@ async def _download_file(
             os.truncate(partial_path, 0)
             if replica_id is not None:
                 failures.append(f"replica {replica_id}: {error}")
-                replica_id = (replica_id + 1) % client.replica_count
+                later_ids = [item for item in client.replica_ids if item > replica_id]
+                replica_id = (later_ids or client.replica_ids)[0]
         else:
             await asyncio.to_thread(partial_path.replace, path)
             return result

@@ -51,6 +51,10 @@ class CommitTimer:
         self._appends.clear()
         self._delay_start_ms = self._min_round_trip_ms = None
 
+    def set_replica_count(self, replica_count: int) -> None:
+        """Call it with the number of voters after each change of them."""
+        self._replica_count, self._samples = replica_count, {}
+
     def record_round_trip(self, round_trip_ms: int) -> None:
         """Only the term's minimum counts, because it excludes the queue of a narrow uplink."""
         if self._min_round_trip_ms is None or round_trip_ms < self._min_round_trip_ms:

@@ -50,13 +50,20 @@ class Leader:
         boot_nonce = NO_PROCESS_NONCE if state.is_active else state.boot_nonce
         self._append_rejoin(Rejoin(state.replica_id, boot_nonce, is_cold_start))
         self.first_index = state.log.last_index
-        self._progress = {peer_id: self._create_progress() for peer_id in state.peer_ids}
+        self._progress = {peer_id: self._create_progress() for peer_id in state.follower_ids}
 
     @property
     def received_index(self) -> int:
         """The last index that a majority has received, even if its disks are still writing."""
-        indexes = [self._state.log.last_index, *(p.matched_index for p in self._progress.values())]
-        return sorted(indexes)[len(indexes) // 2]
+        indexes = [self._progress[peer_id].matched_index for peer_id in self._state.peer_ids]
+        return sorted([self._state.log.last_index, *indexes])[len(indexes) // 2]
+
+    def update_followers(self) -> None:
+        """Call it after a new configuration, which a replica that it removes never receives."""
+        self._progress = {
+            peer_id: self._progress.get(peer_id) or self._create_progress()
+            for peer_id in self._state.follower_ids
+        }
 
     def append_entry(self, payload: bytes | Rejoin) -> int:
         entry = Entry(self._state.log.last_index + 1, self._state.term, payload)
@@ -132,13 +139,16 @@ class Leader:
             state.replica_id, transfer.successor_id, state.term, state.boot_nonce, last_index
         )
 
+    def find_reply(self, peer_id: int) -> AppendReply | None:
+        return self._progress[peer_id].reply if peer_id in self._progress else None
+
     def has_acknowledgment(self, peer_id: int, index: int) -> bool:
-        reply = self._progress[peer_id].reply
+        reply = self.find_reply(peer_id)
         return reply is not None and reply.is_active and reply.acknowledged_index >= index
 
     def list_replies(self) -> list[AppendReply]:
-        """Return the newest reply of each follower that has answered in this term."""
-        return [progress.reply for progress in self._progress.values() if progress.reply]
+        """Return the newest reply of each voter that has answered in this term."""
+        return [reply for peer_id in self._state.peer_ids if (reply := self.find_reply(peer_id))]
 
     def _create_progress(self) -> Progress:
         return Progress(self._state.log.last_index, self._heartbeat_interval_ms)

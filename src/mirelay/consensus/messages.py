@@ -11,7 +11,7 @@ WIRE_FORMAT_VERSION = 1
 MAX_PAYLOAD_BYTES = 1 << 20
 MAX_BATCH_BYTES = MAX_PAYLOAD_BYTES
 MAX_BATCH_ENTRIES = 1024
-# An entry adds at most 40 bytes to its payload, and the other fields need fewer than 512.
+# An entry adds at most 40 bytes to its payload, and the other fields need fewer than 4096.
 MAX_MESSAGE_BYTES = MAX_BATCH_BYTES + 64 * MAX_BATCH_ENTRIES
 # In the `Rejoin` of a leader that is already ACTIVE, which activates no process.
 NO_PROCESS_NONCE = 0

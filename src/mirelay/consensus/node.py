@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from mirelay.consensus.buffered_log import BufferedLog
 from mirelay.consensus.commit_timer import CommitTimer
+from mirelay.consensus.configuration import Configuration, ConfigurationHistory
 from mirelay.consensus.disk_claims import ClaimVerifier, list_known_nonces, list_rejoin_nonces
 from mirelay.consensus.election import Election
 from mirelay.consensus.election_timeout import ElectionTimeout
@@ -34,7 +35,6 @@ from mirelay.consensus.messages import (
     DiskClaim,
     Entry,
     RaftMessage,
-    Request,
     TermNotice,
     TransferRequest,
     VoteReply,
@@ -42,7 +42,7 @@ from mirelay.consensus.messages import (
 )
 from mirelay.consensus.peer_clocks import PeerClocks
 from mirelay.consensus.state import NodeState
-from mirelay.protocol.network import REPLICA_COUNTS
+from mirelay.protocol.network import MAX_MEMBER_INDEX
 
 # In election timeouts. A transfer takes two round trips, and each can approach one timeout.
 _TRANSFER_TIMEOUT_FACTOR = 3
@@ -56,14 +56,13 @@ class RaftConfig:
     """
 
     replica_id: int
-    replica_count: int
+    replica_count: int  # Of the ids so far. All of them vote, unless the log has a configuration.
     heartbeat_interval_ms: int = 100
     election_timeout_ms: int = 700
 
     def __post_init__(self) -> None:
-        if self.replica_count not in REPLICA_COUNTS:
-            raise ValueError(f"replica_count is {self.replica_count}, expected 1, 3 or 5")
         for name, value, minimum, maximum in (
+            ("replica_count", self.replica_count, 1, MAX_MEMBER_INDEX + 1),
             ("replica_id", self.replica_id, 0, self.replica_count - 1),
             ("heartbeat_interval_ms", self.heartbeat_interval_ms, 1, self.election_timeout_ms // 2),
         ):
@@ -79,6 +78,7 @@ class RaftNode:
     the replica turns out to have run on another disk. If most logs are empty or damaged, an
     election needs a log that `is_restored` from a backup, or whose `log_loss` is accepted.
     `now_ms` is the monotonic clock `clock_id`, and `get_wall_time_ms` returns the Unix time.
+    `configurations` has recorded every entry of `log`.
     """
 
     def __init__(
@@ -95,6 +95,7 @@ class RaftNode:
         is_restored: bool = False,
         has_reissued_keys: bool = False,
         log_loss: LogLoss | None = None,
+        configurations: ConfigurationHistory | None = None,
         get_wall_time_ms: Callable[[], int] = lambda: 0,
     ) -> None:
         if not 0 <= boot_nonce < 1 << 64:
@@ -112,6 +113,8 @@ class RaftNode:
             boot_nonce=boot_nonce,
             nonce_vector=(None,) * config.replica_count,
             log=BufferedLog(log),
+            configurations=configurations
+            or ConfigurationHistory(Configuration(0, tuple(range(config.replica_count)))),
             term=hard_state.term,
             voted_for=hard_state.voted_for,
             commit_index=hard_state.commit_index,
@@ -125,12 +128,15 @@ class RaftNode:
         self._state.record_nonce(config.replica_id, boot_nonce)
         # As in `DiskClaim`. None unless only the write counter vouches for the disk.
         self._known_nonces: frozenset[int] | None = None
-        if is_disk_trusted and config.replica_count > 1:
+        if is_disk_trusted:
             self._known_nonces = list_known_nonces(config.replica_id, self._state.log, hard_state)
         self._claim_verifier = ClaimVerifier(self._state.log)
         self._commit_timer = CommitTimer(config.replica_count)
         self._election_timeout = ElectionTimeout(config.election_timeout_ms)
         self._fetched_bytes = 0
+        # A leader's commit index at its last two samples, which are one election timeout apart.
+        self._commit_samples = (0, 0)
+        self._commit_sample_ms = now_ms
         self._durable_state = hard_state
         self._outstanding_write: LogWrite | None = None
         self._write_count = 0
@@ -145,7 +151,7 @@ class RaftNode:
         self._held_vote: VoteReply | None = None
         # A single replica has no leader to wait for.
         self._election_deadline_ms = now_ms
-        if config.replica_count > 1:
+        if self.peer_ids:
             self._reset_election_timer()
 
     @property
@@ -154,7 +160,22 @@ class RaftNode:
 
     @property
     def peer_ids(self) -> list[int]:
+        """The other voters."""
         return self._state.peer_ids
+
+    @property
+    def configuration(self) -> Configuration:
+        """The newest one in the log, committed or not."""
+        return self._state.configurations.newest
+
+    def get_configuration(self, index: int) -> Configuration:
+        """Return the one in effect after entry `index`."""
+        return self._state.configurations.get_configuration(index)
+
+    @property
+    def can_change_configuration(self) -> bool:
+        """A commit in this term overrules any change of an earlier leader that this log lacks."""
+        return self.is_ready_leader and self.configuration.index <= self.commit_index
 
     @property
     def commit_index(self) -> int:
@@ -241,17 +262,29 @@ class RaftNode:
         """Whether this node leads, and `peer_id` is ACTIVE and acknowledges `index`."""
         return self._leader is not None and self._leader.has_acknowledgment(peer_id, index)
 
+    def is_follower_current(self, peer_id: int) -> bool:
+        """Whether this node leads, and `peer_id` is ACTIVE, answers, and has the recent commits."""
+        reply = self._leader.find_reply(peer_id) if self._leader else None
+        return (
+            reply is not None
+            and self._state.now_ms - reply.request_sent_ms < self._election_timeout.timeout_ms
+            and self.has_acknowledgment(peer_id, self._commit_samples[0])
+        )
+
     def tick(self, now_ms: int) -> None:
         self._state.now_ms = max(self._state.now_ms, now_ms)
         if self._leader:
             if self._leader.transfer and now_ms >= self._leader.transfer.deadline_ms:
                 self._leader.transfer = None
+            if now_ms - self._commit_sample_ms >= self._election_timeout.timeout_ms:
+                self._commit_samples = (self._commit_samples[1], self.commit_index)
+                self._commit_sample_ms = now_ms
             self._check_quorum(self._leader)
             self._check_commits()
         elif now_ms >= self._election_deadline_ms and self._is_vote_durable:
             self._suspend_campaign()
             has_usable_log = self.last_index > 0 and not self._state.lacks_known_commits
-            if has_usable_log and not self.is_campaign_disabled:
+            if has_usable_log and self._state.is_voter and not self.is_campaign_disabled:
                 self._start_election(is_pre_vote=True)
         self._apply_transitions()
 
@@ -284,14 +317,32 @@ class RaftNode:
             raise NotLeaderError(
                 f"replica {self._config.replica_id} is not the leader of term {self.term}"
             )
+        previous, entry = self.configuration, Entry(self.last_index + 1, self.term, payload)
+        if (configuration := self._state.configurations.read_entry(previous, entry)) != previous:
+            self._check_configuration(configuration)
         index = self._leader.append_entry(payload)
+        if configuration != previous:
+            self._leader.update_followers()
+            self._commit_timer.set_replica_count(self._state.replica_count)
         if self._state.is_limited:
             self._become_follower()
         return index
 
+    def _check_configuration(self, configuration: Configuration) -> None:
+        changed_ids = set(configuration.voter_ids) ^ set(self.configuration.voter_ids)
+        if (
+            not self.can_change_configuration
+            or len(changed_ids) > 1
+            or self.replica_id in changed_ids
+        ):
+            raise InvariantError(
+                f"leader {self.replica_id} with commit index {self.commit_index} cannot change "
+                f"{self.configuration} to {configuration}"
+            )
+
     def relinquish_leadership(self) -> None:
         """Stop leading, and campaign only after every other replica has had its chance."""
-        if self._leader and self._config.replica_count > 1:
+        if self._leader and self.peer_ids:
             self._become_follower()
             self._election_deadline_ms += 2 * self._config.election_timeout_ms
 
@@ -424,16 +475,13 @@ class RaftNode:
             self._outbox.clear()  # Its replies say ACTIVE, and would be sent without a claim.
 
     def _check_message(self, message: RaftMessage) -> None:
-        replica_id, replica_count = self._config.replica_id, self._config.replica_count
-        is_peer = 0 <= message.source < replica_count and message.source != replica_id
+        """Any other id may be a voter of a configuration that this log lacks."""
+        replica_id = self.replica_id
+        is_peer = 0 <= message.source <= MAX_MEMBER_INDEX and message.source != replica_id
         if not is_peer or message.target != replica_id:
             raise InvalidMessageError(
-                f"replica {replica_id} of {replica_count} received a message with "
+                f"replica {replica_id} received a message with "
                 f"source {message.source} and target {message.target}"
-            )
-        if isinstance(message, Request) and len(message.nonce_vector) != replica_count:
-            raise InvalidMessageError(
-                f"nonce_vector has {len(message.nonce_vector)} items, expected {replica_count}"
             )
 
     def _handle_append_request(self, request: AppendRequest) -> None:
@@ -502,7 +550,7 @@ class RaftNode:
         """Only the pre-vote is skipped, so the votes protect the log as in any election."""
         is_current = request.term == self.term and request.last_index == self.last_index
         can_lead = self.is_active and not self._state.is_limited and not self.is_campaign_disabled
-        if is_current and self._follower and can_lead:
+        if is_current and self._follower and can_lead and self._state.is_voter:
             self._become_candidate()
 
     def _defer_campaign(self, request: VoteRequest) -> None:
@@ -533,6 +581,8 @@ class RaftNode:
 
     def _handle_reply(self, reply: AppendReply | VoteReply) -> None:
         if reply.term != self._state.term or reply.request_nonce != self._state.boot_nonce:
+            return
+        if reply.source not in self._state.follower_ids:
             return
         if isinstance(reply, VoteReply) and self._leader_id is None:
             self._election_timeout.record_reply(reply, self._state.now_ms)
@@ -613,7 +663,7 @@ class RaftNode:
     def _become_candidate(self, *, is_cold_start: bool = False) -> None:
         """If entries may be lost, only the wall clock gives a term above all of theirs."""
         state, term = self._state, self._state.term + 1
-        if is_cold_start and state.replica_count > 1:
+        if is_cold_start and state.follower_ids:
             term = max(term, self._get_wall_time_ms())
         self._enter_term(term)
         state.voted_for = Vote(state.replica_id, state.boot_nonce)
@@ -631,6 +681,8 @@ class RaftNode:
         self._election = self._overdue_election = None
         self._leader_id = self._config.replica_id
         self._commit_timer.record_election(self._state.now_ms)
+        self._commit_timer.set_replica_count(self._state.replica_count)
+        self._commit_samples = (self.last_index + 1, self.last_index + 1)
         self._leader = Leader(
             self._state,
             quorum_contact_ms=quorum_contact_ms,

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from mirelay.consensus.buffered_log import BufferedLog
+from mirelay.consensus.configuration import ConfigurationHistory
 from mirelay.consensus.errors import HistoryConflictError
 from mirelay.consensus.log import LogLoss, Vote
 from mirelay.consensus.messages import Entry, NonceVector, Rejoin, Request
@@ -15,6 +16,7 @@ class NodeState:
     boot_nonce: int
     nonce_vector: NonceVector
     log: BufferedLog
+    configurations: ConfigurationHistory
     term: int
     voted_for: Vote | None
     commit_index: int
@@ -32,11 +34,23 @@ class NodeState:
 
     @property
     def replica_count(self) -> int:
-        return len(self.nonce_vector)
+        """The number of voters."""
+        return len(self.configurations.newest.voter_ids)
+
+    @property
+    def is_voter(self) -> bool:
+        return self.replica_id in self.configurations.newest.voter_ids
 
     @property
     def peer_ids(self) -> list[int]:
-        return [peer_id for peer_id in range(self.replica_count) if peer_id != self.replica_id]
+        """The other voters."""
+        return [item for item in self.configurations.newest.voter_ids if item != self.replica_id]
+
+    @property
+    def follower_ids(self) -> list[int]:
+        """The replicas to which a leader sends its log."""
+        learner_id = self.configurations.newest.learner_id
+        return self.peer_ids if learner_id is None else [*self.peer_ids, learner_id]
 
     @property
     def is_limited(self) -> bool:
@@ -88,6 +102,7 @@ class NodeState:
         return (last_term, last_index) >= (self.log.get_term(own_index), own_index)
 
     def record_nonce(self, replica_id: int, boot_nonce: int) -> None:
+        self.nonce_vector += (None,) * (replica_id + 1 - len(self.nonce_vector))
         if self.nonce_vector[replica_id] != boot_nonce:
             self.nonce_vector = (
                 *self.nonce_vector[:replica_id],
@@ -97,11 +112,9 @@ class NodeState:
 
     def get_reply_nonce_vector(self, request: Request) -> NonceVector | None:
         """Return the nonce vector of `request` if it was built after this process started."""
-        return (
-            request.nonce_vector
-            if request.nonce_vector[self.replica_id] == self.boot_nonce
-            else None
-        )
+        vector = request.nonce_vector
+        is_named = self.replica_id < len(vector) and vector[self.replica_id] == self.boot_nonce
+        return vector if is_named else None
 
     def store_entries(self, entries: Sequence[Entry]) -> None:
         """Replace all entries from `entries[0].index` on."""
@@ -117,6 +130,7 @@ class NodeState:
                 f"whose entries through index {self.log.last_index} may be committed"
             )
         self.log.replace_suffix(entries)
+        self.configurations.record_entries(entries)
         if self.rejoin_index is None or self.rejoin_index >= first_index:
             rejoins = [Rejoin(self.replica_id, self.boot_nonce, flag) for flag in (False, True)]
             indexes = (entry.index for entry in entries if entry.payload in rejoins)

@@ -5,8 +5,9 @@ import contextlib
 import logging
 import ssl
 import time
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
 import aiohttp
@@ -67,12 +68,10 @@ class PeerTransport:
         self._accepted_time = 0.0  # When the last of them closed, or `run` started.
         self._refusing_ids: set[int] = set()
         self.rejecting_ids: set[int] = set()  # Their logs revoke this process, committed or not.
-        self._outboxes: dict[_Channel, deque[Message]] = {
-            _Channel(peer_id, is_expedited): deque(maxlen=_MAX_OUTBOX_LENGTH)
-            for peer_id in peers.peer_ids
-            for is_expedited in (False, True)
-        }
-        self._wakeups = {channel: asyncio.Event() for channel in self._outboxes}
+        self._outboxes = defaultdict[_Channel, deque[Message]](
+            lambda: deque(maxlen=_MAX_OUTBOX_LENGTH)
+        )
+        self._wakeups = defaultdict[_Channel, asyncio.Event](asyncio.Event)
 
     def is_connected(self, peer_id: int) -> bool:
         """Whether this replica's own messages reach the peer, whose messages may still arrive."""
@@ -92,12 +91,8 @@ class PeerTransport:
         connector = RevocationConnector(self._peers.is_current, self._ssl_context)
         self._accepted_time = time.monotonic()
         try:
-            async with (
-                aiohttp.ClientSession(connector=connector) as session,
-                asyncio.TaskGroup() as tasks,
-            ):
-                for channel in self._outboxes:
-                    tasks.create_task(self._keep_connection(session, channel))
+            async with aiohttp.ClientSession(connector=connector) as session:
+                await self._peers.run_for_each_peer(partial(self._keep_connections, session))
         except ExceptionGroup as group:
             raise group.exceptions[0] from None
         finally:
@@ -106,9 +101,9 @@ class PeerTransport:
     async def accept_connection(
         self, request: web.Request, identity: NodeIdentity
     ) -> web.StreamResponse:
-        if not self._peers.is_current(identity) or identity.index not in self._peers.peer_ids:
+        if not self._peers.is_current(identity) or identity.index == self._peers.replica_id:
             raise RequestError(ErrorCode.UNAUTHORIZED, f"{identity} is not a current peer.")
-        # A replica with an empty disk and an old configuration learns of a replacement this way.
+        # A replica with an empty disk and an old configuration learns of a new peer this way.
         if url := request.headers.get(_URL_HEADER):
             self._peers.update_peer(identity.index, Peer(url, identity.generation))
         # Any received byte resets aiohttp's heartbeat, so a frame may take arbitrarily long.
@@ -155,6 +150,17 @@ class PeerTransport:
                 f"message has source {message.source} and target {message.target}"
             )
         return message
+
+    async def _keep_connections(self, session: aiohttp.ClientSession, peer_id: int) -> None:
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                for is_expedited in (False, True):
+                    channel = _Channel(peer_id, is_expedited)
+                    tasks.create_task(self._keep_connection(session, channel))
+        except ExceptionGroup as group:
+            raise group.exceptions[0] from None
+        finally:
+            self.rejecting_ids.discard(peer_id)
 
     async def _keep_connection(self, session: aiohttp.ClientSession, channel: _Channel) -> None:
         peer_id = channel.peer_id
@@ -218,13 +224,13 @@ class PeerTransport:
         if isinstance(error, aiohttp.WSServerHandshakeError) and error.status == code.http_status:
             self._refusing_ids.add(peer_id)
             may_be_accepted = time.monotonic() < self._accepted_time + _CONNECT_INTERVAL_S
-            is_refused_by_all = self._refusing_ids == {*self._peers.peer_ids}
+            is_refused_by_all = self._refusing_ids.issuperset(self._peers.peer_ids)
             if self._open_channels or (may_be_accepted and not is_refused_by_all):
                 return
             raise RequestError(
                 code,
                 f"Replica {peer_id} reports that generation {self._peers.own_peer.generation} of "
-                f"replica {self._peers.replica_id} was replaced. Do not start it again.",
+                f"replica {self._peers.replica_id} was replaced or removed. Do not start it again.",
             ) from error
 
     async def _use_connection(

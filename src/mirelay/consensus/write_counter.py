@@ -123,9 +123,18 @@ class WriteCounter:
             for suffix in (_PEER_CLOCKS_SUFFIX, _TERM_SUFFIX, _CLOCK_SUFFIX):
                 Path(f"{self._path}{suffix}").unlink(missing_ok=True)
 
+    def move_file(self, path: Path | None, *, is_portable: bool) -> None:
+        """A crash in between leaves no counter, so the next process recovers."""
+        if (path, is_portable) != (self._path, self._is_portable):
+            state = self._recorded_state
+            self.clear()
+            self._path, self._is_portable = path, is_portable
+            if state is not None:
+                self.record_state(state)
+
     def obtain_clock_id(self) -> int:
         """Return a random id of this machine's monotonic clock, which lasts until `clear`."""
-        if self._path is None:
+        if self._path is None or self._is_portable:  # That file would outlive a reboot.
             return secrets.randbits(64)
         if not (path := Path(f"{self._path}{_CLOCK_SUFFIX}")).exists():
             path.parent.mkdir(mode=0o700, exist_ok=True)
@@ -134,7 +143,7 @@ class WriteCounter:
 
     def record_peer_clocks(self, samples: ClockSamples) -> None:
         """Like the clock id, whose times they contain, they last until `clear`."""
-        if self._path is not None:
+        if self._path is not None and not self._is_portable:
             with suppress(OSError):  # Earlier samples stay valid.
                 path = Path(f"{self._path}{_PEER_CLOCKS_SUFFIX}")
                 write_file_atomically(path, msgspec.json.encode(samples), mode=0o600)

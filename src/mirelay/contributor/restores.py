@@ -12,8 +12,10 @@ async def accept_restore(directory: StateDirectory) -> Restore | None:
             directory.generation_file.earlier_urls,
         )
         # An older release stored only the invite and the learned URLs.
-        url_pairs = enumerate(zip(directory.load_invite().urls, invite.urls, strict=True))
-        earlier_urls.add_urls({index: [old] for index, (old, new) in url_pairs if old != new})
+        url_pairs = enumerate(zip(directory.load_invite().urls, invite.urls, strict=False))
+        earlier_urls.add_urls(
+            {index: [old] for index, (old, new) in url_pairs if old not in (new, "")}
+        )
         directory.save_urls(await find_restored_urls(invite, earlier_urls=earlier_urls.load_urls()))
         restore = await detect_restore(
             directory.load_current_invite(), directory.checkpoint_file, directory.generation_file

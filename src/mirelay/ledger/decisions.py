@@ -10,6 +10,7 @@ from mirelay.ledger.rules import (
     confirmations,
     credits,
     evaluations,
+    members,
     review,
     steering,
     tickets,
@@ -45,6 +46,8 @@ def decide_command(state: LedgerState, command: commands.Command) -> list[Event]
             return administration.upgrade_rules(state, command)
         case commands.RecordColdStart():
             return credits.record_restore()
+        case commands.PromoteReplica():
+            return members.promote_replica(state, command.index)
         case commands.RequeueTicket():
             return tickets.requeue_ticket(state, command.account_id)
         case commands.CreateNetwork():
@@ -156,7 +159,11 @@ def _decide_operator_request(
         case commands.ArchiveVersions():
             return archives.archive_versions(state, request)
         case commands.ReplaceMember():
-            return administration.replace_member(state, request.member)
+            return members.replace_member(state, request.member)
+        case commands.AddMember():
+            return members.add_member(state, request.member)
+        case commands.RemoveMember():
+            return members.remove_member(state, request.role, request.index)
         case commands.RevertVersion():
             return undoing.revert_version(state, request)
         case commands.UndoVersion():

@@ -13,7 +13,7 @@ from mirelay.ledger.state import LedgerState
 from mirelay.protocol import pages
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.links import encode_link
-from mirelay.protocol.network import Role
+from mirelay.protocol.network import Role, arrange_by_index
 from mirelay.protocol.receipts import create_turn_receipt
 from mirelay.protocol.records import Revert, Version
 from mirelay.protocol.tokens import Invite, encode_invite
@@ -22,9 +22,8 @@ _RECENT_REWARD_COUNT = 64
 
 
 def create_invite(state: LedgerState, ca_pem: str) -> Invite:
-    members = (state.members[key] for key in sorted(state.members))
-    urls = tuple(member.url for member in members if member.role is Role.REPLICA and member.url)
-    return Invite(state.network_id, ca_pem, urls)
+    urls = {i: state.members[Role.REPLICA, i].url or "" for i in state.list_indexes(Role.REPLICA)}
+    return Invite(state.network_id, ca_pem, arrange_by_index(urls, ""))
 
 
 def create_network_page(state: LedgerState, ca_pem: str) -> pages.NetworkPage:

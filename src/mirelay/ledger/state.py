@@ -3,7 +3,7 @@
 import bisect
 import itertools
 from collections.abc import Iterator
-from typing import Self, assert_never
+from typing import Self, assert_never, cast
 
 from msgspec import Struct, field
 from msgspec.structs import asdict, replace
@@ -53,6 +53,9 @@ class LedgerState(Struct, kw_only=True):
     steering_history: AppendOnlyList[Steering] = field(default_factory=AppendOnlyList)
     metric_revision: int = 0  # Counts the steering revisions that changed the metric.
     members: dict[tuple[Role, int], Member]
+    learner: Member | None = None  # This and the next field are as in `NetworkDescription`.
+    removed_members: dict[tuple[Role, int], Member] = field(default_factory=dict)
+    configuration_index: int = 1  # The last entry that added, promoted or removed a replica.
     secret_data_hashes: list[str]  # The last one is in use.
     cohort: Cohort = field(default_factory=Cohort)
     index: int = 1
@@ -275,6 +278,9 @@ class LedgerState(Struct, kw_only=True):
         """Return the account's newest turns, oldest first."""
         return [self.turns[turn_id] for turn_id in self.account_turn_ids[account_id][-max_count:]]
 
+    def list_indexes(self, role: Role) -> list[int]:
+        return sorted(index for member_role, index in self.members if member_role is role)
+
     def find_member(self, role: Role, public_key: str) -> Member | None:
         for member in self.members.values():
             if member.role is role and member.public_key == public_key:
@@ -355,7 +361,12 @@ class LedgerState(Struct, kw_only=True):
             case events.RulesActivated():
                 self._activate_rules(event.rules_version)
             case events.MemberReplaced(member=member):
-                self.members[member.role, member.index] = member
+                if (member.role, member.index) in self.members:
+                    self.members[member.role, member.index] = member
+                else:
+                    self.learner = member
+            case events.MemberAdded() | events.MemberPromoted() | events.MemberRemoved():
+                self._change_members(event)
             case events.PauseChanged():
                 self.pause_reason = event.explanation if event.is_paused else None
             case events.ParametersChanged():
@@ -445,6 +456,30 @@ class LedgerState(Struct, kw_only=True):
         self.sponsored_account_ids[event.account_id] = None
         self.sponsored_times_ms.append(self.time_ms)
         self.sponsored_counts[event.serial] = self.sponsored_counts.get(event.serial, 0) + 1
+
+    def _change_members(
+        self, event: events.MemberAdded | events.MemberPromoted | events.MemberRemoved
+    ) -> None:
+        if self.rules_version < 6:  # Such events are not decided again, so a forger could add keys.
+            raise LedgerInvariantError(f"Entry {self.index} changes the members before rules 6.")
+        learner = cast(Member, self.learner)
+        match event:
+            case events.MemberAdded(member=member) if member.role is Role.REPLICA:
+                self.learner = member
+            case events.MemberAdded(member=member):
+                self.members[member.role, member.index] = member
+            case events.MemberPromoted():
+                self.members[learner.role, learner.index] = member = learner
+                self.learner = None
+            case events.MemberRemoved(role=role, index=index):
+                member = self.members.pop((role, index), learner)
+                self.removed_members[role, index] = replace(
+                    member, generation=member.generation + 1
+                )
+                if member is learner:
+                    self.learner = None
+        if member.role is Role.REPLICA:
+            self.configuration_index = self.index
 
     def _activate_rules(self, rules_version: int) -> None:
         self.rules_version = rules_version

@@ -66,7 +66,7 @@ from mirelay.protocol.commands import (
 from mirelay.protocol.config_files import ConfigError, check_keys, load_config
 from mirelay.protocol.enrollment import Enrollment, Sponsorship
 from mirelay.protocol.errors import ErrorCode, RequestError
-from mirelay.protocol.network import Member, Parameters, RecipeRecord, Role
+from mirelay.protocol.network import Member, Parameters, RecipeRecord, Role, arrange_by_index
 from mirelay.protocol.records import Archive, ArchivePolicy, Receipt
 from mirelay.protocol.rules_versions import (
     MAX_RULES_VERSION,
@@ -141,9 +141,9 @@ class Operator:
         return self._checkpoint_file
 
     def save_urls(self, urls: tuple[str, ...]) -> None:
-        pairs = enumerate(zip(self.invite.urls, urls, strict=True))
+        pairs = enumerate(zip(self.invite.urls, urls, strict=False))
         self.generation_file.earlier_urls.add_urls(
-            {i: [old] for i, (old, new) in pairs if old != new}
+            {i: [old] for i, (old, new) in pairs if old not in (new, "")}
         )
         self.invite = msgspec.structs.replace(self.invite, urls=urls)
         save_invite(self.directory, self.invite)
@@ -188,7 +188,7 @@ class Operator:
     async def connect_unconfirmed(self) -> AsyncIterator[NetworkClient]:
         """Yield a client that reads nothing older than the most advanced replica's state."""
         async with self.create_client() as client:
-            replicas = await fetch_replica_health(client, range(client.replica_count))
+            replicas = await fetch_replica_health(client, client.replica_ids)
             statuses = [item.status for item in replicas if item.status]
             indexes = [item.applied_index for item in statuses if not item.has_history_conflict]
             # Not the signed head: a restored ledger may name the key of no running replica.
@@ -205,7 +205,8 @@ class Operator:
                 self.load_authority(),
                 self.config.certificate_lifetime,
             )
-            self.save_urls(tuple(member.url for member in members.values() if member.url))
+            urls = {member.index: member.url for member in members.values() if member.url}
+            self.save_urls(arrange_by_index(urls, ""))
         return members
 
     async def accept_restore(self) -> Restore | None:
@@ -348,7 +349,7 @@ class Operator:
     async def _require_upgraded_leader(self) -> None:
         """An exempt leader of an earlier release would commit entries that no release can apply."""
         async with self.connect() as client:
-            replicas = await fetch_replica_health(client, range(client.replica_count))
+            replicas = await fetch_replica_health(client, client.replica_ids)
         statuses = [item.status for item in replicas if item.status is not None]
         for status in statuses:
             if status.max_rules_version < MAX_RULES_VERSION:

@@ -8,7 +8,7 @@ from mirelay.operator.monitoring.health import fetch_replica_health
 
 async def require_common_history(client: NetworkClient) -> None:
     """A replica with another history may hold the newer backup."""
-    for replica in await fetch_replica_health(client, range(client.replica_count)):
+    for replica in await fetch_replica_health(client, client.replica_ids):
         if replica.status and replica.status.has_history_conflict:
             raise ValueError(f"Replica {replica.replica_id} reports: {replica.status.repair_error}")
 

@@ -65,6 +65,13 @@ class NetworkDescription(Message, frozen=True):
     mirror_urls: tuple[str, ...] = ()
     archive: Archive | None = None
     archive_policy: ArchivePolicy | None = None
+    learner: Member | None = None  # A replica that was added, and is no member until it is current.
+    removed_members: tuple[Member, ...] = ()  # Each with a generation above its last one.
+
+    @property
+    def all_members(self) -> tuple[Member, ...]:
+        """Everyone whose key is valid."""
+        return (*self.members, self.learner) if self.learner else self.members
 
 
 class Account(Message, frozen=True):

@@ -9,7 +9,14 @@ from msgspec import Meta
 
 from mirelay.protocol.averages import BiasRefit
 from mirelay.protocol.enrollment import Enrollment
-from mirelay.protocol.network import MIN_CLIENT_VERSION, Genesis, Member, Parameters, RecipeRecord
+from mirelay.protocol.network import (
+    MIN_CLIENT_VERSION,
+    Genesis,
+    Member,
+    Parameters,
+    RecipeRecord,
+    Role,
+)
 from mirelay.protocol.reasons import EXACT_FINDING_CODES, Reason, Reasons
 from mirelay.protocol.records import Archive, ArchivePolicy, Evaluation
 from mirelay.protocol.signing import SignedMessage
@@ -253,6 +260,15 @@ class ReplaceMember(_Request, frozen=True, tag="replace_member"):
     member: Member
 
 
+class AddMember(_Request, frozen=True, tag="add_member"):
+    member: Member
+
+
+class RemoveMember(_Request, frozen=True, tag="remove_member"):
+    role: Role
+    index: Natural
+
+
 class RevertVersion(_Request, frozen=True, tag="revert_version"):
     """Restore the weights of the parent of `version`. No credits move."""
 
@@ -326,7 +342,9 @@ ValidatorRequest = (
 OperatorRequest = (
     FundPool
     | SetPaused
+    | AddMember
     | ReplaceMember
+    | RemoveMember
     | RevertVersion
     | UndoVersion
     | CancelUndo
@@ -392,6 +410,12 @@ class UpgradeRules(Message, frozen=True, tag="upgrade_rules"):
     nonce: Identifier  # So that two restores of one backup have different hashes.
 
 
+class PromoteReplica(Message, frozen=True, tag="promote_replica"):
+    """The learner has the log and the blobs, and starts to vote."""
+
+    index: Natural
+
+
 class RequeueTicket(Message, frozen=True, tag="requeue_ticket"):
     account_id: PublicKey
 
@@ -403,6 +427,7 @@ LeaderCommand = (
     | VoidTurn
     | RecordDisruption
     | RecordColdStart
+    | PromoteReplica
     | RequeueTicket
     | UpgradeRules
 )

@@ -10,7 +10,7 @@ from msgspec import UNSET, UnsetType
 from mirelay.protocol.averages import BiasRefit
 from mirelay.protocol.enrollment import Enrollment
 from mirelay.protocol.errors import ErrorCode
-from mirelay.protocol.network import Genesis, Member, Parameters, RecipeRecord
+from mirelay.protocol.network import Genesis, Member, Parameters, RecipeRecord, Role
 from mirelay.protocol.reasons import Reason, Reasons, describe_reasons
 from mirelay.protocol.records import (
     Archive,
@@ -48,6 +48,19 @@ class RulesActivated(Message, frozen=True, tag="rules_activated"):
 
 class MemberReplaced(Message, frozen=True, tag="member_replaced"):
     member: Member
+
+
+class MemberAdded(Message, frozen=True, tag="member_added"):
+    member: Member
+
+
+class MemberPromoted(Message, frozen=True, tag="member_promoted"):
+    index: int  # Of the replica that was added last, which votes from this entry on.
+
+
+class MemberRemoved(Message, frozen=True, tag="member_removed"):
+    role: Role
+    index: int
 
 
 class PauseChanged(ExplainedEvent, frozen=True, tag="pause_changed"):
@@ -277,6 +290,9 @@ Event = (
     NetworkCreated
     | RulesActivated
     | MemberReplaced
+    | MemberAdded
+    | MemberPromoted
+    | MemberRemoved
     | PauseChanged
     | ParametersChanged
     | RecipeChanged

@@ -27,7 +27,7 @@ def compute_pin(invite: Invite) -> str:
 
 def encode_link(invite: Invite) -> str:
     """Name as many replicas as fit."""
-    addresses = [url.removeprefix("https://") for url in invite.urls]
+    addresses = [url.removeprefix("https://") for url in invite.urls if url]
     while True:
         link = f"{LINK_PREFIX}{','.join(addresses)}/{compute_pin(invite)}"
         if len(link) <= _MAX_LENGTH or len(addresses) == 1:

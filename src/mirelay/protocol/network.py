@@ -1,15 +1,17 @@
 """What defines a network: its genesis record, parameters and members."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from enum import StrEnum
 from typing import Annotated
 
 from msgspec import UNSET, DecodeError, Meta, Struct, UnsetType, json
 
 from mirelay.protocol.steering import Steering
-from mirelay.protocol.types import BlobReference, Hash, Message, Natural, Positive, PublicKey
+from mirelay.protocol.types import BlobReference, Hash, Message, Natural, Positive, PublicKey, T
 
-REPLICA_COUNTS = (1, 3, 5)
+REPLICA_COUNTS = (1, 3, 5)  # Of a new network.
+MAX_REPLICA_COUNT = 6  # Five, and the successor of one of them. Part of the rules.
+MAX_MEMBER_INDEX = 255  # The index of a removed member is never reused. Part of the rules.
 # Increment it with each change to the contributor that an operator may need to require.
 CLIENT_VERSION = 5
 MIN_CLIENT_VERSION = 5  # The first that can replay a scaled version. Part of the rules.
@@ -98,6 +100,18 @@ class Member(Message, frozen=True):
     public_key: PublicKey
     url: str | None = None  # Replicas only: the public API.
     internal_url: str | None = None  # Replicas only: the mutual TLS API.
+
+
+def arrange_by_index(items: Mapping[int, T], gap: T) -> tuple[T, ...]:
+    return tuple(items.get(index, gap) for index in range(max(items) + 1))
+
+
+def describe_pending_addition(learner: Member) -> str:
+    return (
+        f"Replica {learner.index} at {learner.url} was added, and does not vote yet. Start it, and "
+        "wait until `mirelay network status` calls it current, or cancel its addition with "
+        f"`mirelay network remove replica {learner.index}`."
+    )
 
 
 def count_replica_replacements(members: Iterable[Member]) -> int:

@@ -1,11 +1,15 @@
 """The configuration files of replicas and validators."""
 
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
 
+from mirelay.protocol.network import Member, arrange_by_index
 from mirelay.protocol.types import Hash, Message, Natural
+
+MEMBERS_DIRECTORY = "members"  # Beside a replica's keys. The replica writes it.
 
 _Port = Annotated[int, msgspec.Meta(ge=0, le=65_535)]
 
@@ -13,6 +17,12 @@ _Port = Annotated[int, msgspec.Meta(ge=0, le=65_535)]
 class Peer(Message, frozen=True):
     internal_url: str
     generation: Natural = 0
+
+
+def list_peers(members: Iterable[Member]) -> tuple[Peer, ...]:
+    """Of two replicas with one index, the later one counts."""
+    peers = {m.index: Peer(m.internal_url, m.generation) for m in members if m.internal_url}
+    return arrange_by_index(peers, Peer(""))
 
 
 class MetricsAddress(Message, frozen=True, kw_only=True):
@@ -30,7 +40,7 @@ class NodeConfig(Message, frozen=True, kw_only=True):
     index: Natural
     generation: Natural = 0
     key_epoch: Natural | None = None  # From `network reissue-keys`. Lower generations are revoked.
-    replicas: tuple[Peer, ...]  # Indexed by replica id.
+    replicas: tuple[Peer, ...]  # Indexed by replica id. A removed one has an empty URL.
     data_directory: Path
     ca_file: Path
     certificate_file: Path
@@ -42,7 +52,7 @@ class ReplicaConfig(NodeConfig, frozen=True, kw_only=True):
     host: str  # The interface that both ports bind to.
     port: _Port
     internal_port: _Port
-    write_counter_file: Path | None = None  # Default: `replica.disk.trust.open_write_counter`.
+    write_counter_file: Path | None = None  # Default: `replica.disk.trust.locate_write_counter`.
     # Started with the replica. Default: one for each core but the first, once a crowd connects.
     worker_count: Annotated[int, msgspec.Meta(ge=0, le=64)] | None = None
 

@@ -29,10 +29,11 @@ class Overview(Message, frozen=True):
     """Everything but `ledger` may be a second old."""
 
     replica_id: int
-    replicas: tuple[ReplicaStatus | None, ...]  # By index. None if this replica cannot reach it.
+    replicas: tuple[ReplicaStatus | None, ...]  # None if this replica cannot reach it.
     scheduler: SchedulerStatus | None  # None without a reachable leader, like the lag.
     lag_entry_count: int | None  # Entries that the leader has applied and this replica has not.
     ledger: LedgerOverview | None  # None during recovery.
     stall: Stall | None  # The most fundamental cause, or None while the chain advances.
     wait: WaitEstimate  # For a new ticket.
     other_stalls: tuple[Stall, ...] = ()  # Causes besides `stall`.
+    replica_ids: tuple[int, ...] = ()  # Of `replicas`.

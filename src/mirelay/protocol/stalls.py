@@ -46,12 +46,13 @@ def list_stalls(
     status: NetworkStatus | None,
     scheduler: SchedulerStatus | None,
     source: ReplicaStatus | None = None,
+    replica_ids: Sequence[int] = (),
 ) -> list[Stall]:
     """Return every cause, the most fundamental first. None stands for a missing response.
 
     `source` is the replica that supplied `status`, unless `status` is known to be the newest.
     """
-    if stall := _find_ledger_stall(replicas, scheduler, source):
+    if stall := _find_ledger_stall(replicas, scheduler, source, replica_ids):
         return [stall]
     if status is None or scheduler is None:
         return [_LEADER_PENDING]
@@ -71,6 +72,7 @@ def _find_ledger_stall(
     replicas: Sequence[ReplicaStatus | None],
     scheduler: SchedulerStatus | None,
     source: ReplicaStatus | None,
+    replica_ids: Sequence[int],
 ) -> Stall | None:
     reachable = [replica for replica in replicas if replica is not None]
     if scheduler is None and not _is_leader_expected(reachable):
@@ -78,7 +80,8 @@ def _find_ledger_stall(
             f"No leader is reachable. The ledger needs {len(replicas) // 2 + 1} of "
             f"{len(replicas)} replicas that vote and reach each other."
         )
-        if missing_ids := [str(index) for index, item in enumerate(replicas) if item is None]:
+        pairs = zip(replica_ids or range(len(replicas)), replicas, strict=True)
+        if missing_ids := [str(index) for index, item in pairs if item is None]:
             cause += f" Down or cut off: replica {', '.join(missing_ids)}."
         return Stall("no_majority", StallScope.LEDGER, cause)
     if scheduler is not None and scheduler.is_clock_stopped:

@@ -24,7 +24,7 @@ class Invite(Message, frozen=True):
 
     network_id: Hash
     ca_pem: str
-    urls: tuple[str, ...]  # Indexed by replica id.
+    urls: tuple[str, ...]  # Indexed by replica id. That of a removed replica is empty.
 
 
 def encode_invite(invite: Invite) -> str:

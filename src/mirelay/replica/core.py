@@ -101,7 +101,7 @@ class ReplicaCore:
         self._handover_policy: HandoverPolicy | None = None
         self._transfer_request: TransferRequest | None = None
         self._unready_start_ms: int | None = None
-        self._successor_ids = itertools.cycle(peers.peer_ids)
+        self._successor_counts = itertools.count()
         self._random = random
         self._replaced_logs = {peers.replica_id: is_log_replaced}  # By replica id, as reported.
         self._ledger: Ledger | None = None
@@ -162,8 +162,8 @@ class ReplicaCore:
     @property
     def _has_intact_majority(self) -> bool:
         """Such a majority has every committed entry. A leader that serves has heard a majority."""
-        intact_count = sum(not is_replaced for is_replaced in self._replaced_logs.values())
-        return intact_count > (len(self.peers.peer_ids) + 1) // 2
+        voter_ids = self.node.configuration.voter_ids
+        return sum(not self._replaced_logs.get(i, True) for i in voter_ids) > len(voter_ids) // 2
 
     def get_ledger(self) -> Ledger:
         """Return the committed ledger, or refuse until this replica has caught up once."""
@@ -285,7 +285,7 @@ class ReplicaCore:
     def advance_time(self, now_ms: int) -> Effects:
         # A single replica campaigns at its first tick. That fails until the replay has released the
         # blobs that were deleted, and the next campaign is one election timeout later.
-        is_tick_deferred = not (self.is_serving or self.peers.peer_ids)
+        is_tick_deferred = not (self.is_serving or self.node.peer_ids)
         if not is_tick_deferred:
             self.node.tick(now_ms)
         self.append_filter.discard_stale_request(self.node.term)
@@ -335,9 +335,11 @@ class ReplicaCore:
             item for item in node.peer_ids if node.has_acknowledgment(item, node.last_index)
         }
         # Only a replica that serves, under rules that permit handovers, sends reports.
-        candidate_ids = voter_ids & {report.source for report in self.health.list_reports(now_ms)}
+        candidate_ids = sorted(voter_ids & {r.source for r in self.health.list_reports(now_ms)})
         if candidate_ids and len(voter_ids) + node.is_active > (len(node.peer_ids) + 1) // 2:
-            node.transfer_leadership(next(filter(candidate_ids.__contains__, self._successor_ids)))
+            node.transfer_leadership(
+                candidate_ids[next(self._successor_counts) % len(candidate_ids)]
+            )
 
     def _advance_handover_policy(self, now_ms: int) -> Handover | None:
         if self.proposer is None or self._handover_policy is None:
@@ -369,8 +371,7 @@ class ReplicaCore:
         self._applied_term, self._retention = entry.term, restored.retention
         names = self._retention.iterate_names(restored.ledger_state.genesis)
         self.inventory.restore_names(self.applied_index, names)
-        for member in restored.ledger_state.members.values():
-            self._update_peer(member)
+        self._update_peers(restored.ledger_state)
         self._update_acknowledgment_limit()
 
     def _get_body(self, applied_entry: Entry) -> bytes:
@@ -389,6 +390,11 @@ class ReplicaCore:
 
     def _update_acknowledgment_limit(self) -> None:
         self.node.set_acknowledgment_limit(self.inventory.acknowledgment_limit)
+
+    def _update_peers(self, state: LedgerState) -> None:
+        for member in filter(None, (*state.members.values(), state.learner)):
+            self._update_peer(member)
+        self.peers.removed_ids = {i for role, i in state.removed_members if role is Role.REPLICA}
 
     def _update_peer(self, member: Member, log_index: int = 0) -> None:
         if member.role is Role.REPLICA:
@@ -434,6 +440,8 @@ class ReplicaCore:
             ledger.apply_decided_entry(decided_entry)
         else:
             ledger.apply_entry(self._entry_reader.read_entry(entry, ledger.last_entry))
+        if ledger.state.configuration_index == entry.index:
+            self._update_peers(ledger.state)
         self.inventory.schedule_releases(entry.index, self._retention.apply_entry(entry, ledger))
         return ledger.last_entry
 

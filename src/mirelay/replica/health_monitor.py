@@ -106,7 +106,8 @@ class HealthMonitor:
 
     def _list_live_peers(self, now_ms: int) -> list[_Peer]:
         oldest_ms = now_ms - _REPORT_TIMEOUT_MS
-        return [peer for peer in self._peers.values() if peer.received_ms >= oldest_ms]
+        peers = map(self._peers.get, self._node.peer_ids)  # Only voters.
+        return [peer for peer in peers if peer and peer.received_ms >= oldest_ms]
 
     def is_majority_expired(self, now_ms: int) -> bool:
         """Return whether expired certificates leave a new client without a majority."""

@@ -28,6 +28,7 @@ from mirelay.replica.blobs.inventory import BlobInventory
 from mirelay.replica.disk.commit_index import is_strict_barrier
 from mirelay.replica.entry_reader import EntryReader
 from mirelay.replica.log_entries import decode_operation
+from mirelay.replica.member_changes import plan_promotion, require_safe_removal
 from mirelay.replica.refused_requests import RefusedRequests
 from mirelay.replica.rules_support import RulesSupport, refuse_retired_rules
 from mirelay.scheduling.clock import LedgerClock
@@ -171,7 +172,7 @@ class Proposer:
         batch, refusals = self._take_batch() if self._is_batch_due(now_ms) else ([], [])
         # First, so that no verdict in the batch accepts one of these turns.
         voids: list[LeaderCommand] = [*self._void_abandoned_turns()]
-        planned = self.scheduler.plan_commands()
+        planned = [*self.scheduler.plan_commands(), *plan_promotion(self._node)]
         if batch or voids or planned or self._is_tick_due():
             entry = self._decide_entry(voids, batch, planned, refusals)
             self._propose_entry(_ProposedEntry(entry, batch, now_ms))
@@ -340,6 +341,7 @@ class Proposer:
             decided_events = decide_command(self._state, message)
         with self._refused_requests.guard_leader_check(message):
             self._check_leader_conditions(message, decided_events)
+        require_safe_removal(self._node, decided_events)
 
     def _check_leader_conditions(
         self, message: SignedMessage, decided_events: list[events.Event]

@@ -32,9 +32,9 @@ class RulesSupport:
         self._max_versions: dict[Member, int] = {}
 
     def record_version(self, role: Role, index: int, max_rules_version: int) -> None:
-        member = self._state.members[role, index]
-        self._max_versions[member] = max_rules_version
-        self._report_times_ms[member] = self._get_time_ms()
+        if member := self._state.members.get((role, index)):
+            self._max_versions[member] = max_rules_version
+            self._report_times_ms[member] = self._get_time_ms()
 
     def admit_validator(self, index: int, max_rules_version: int) -> None:
         """The refusal is final, so it ends the validator's process."""

@@ -1,6 +1,7 @@
 """Assembles a replica process from its configuration."""
 
 import asyncio
+import logging
 import random
 import secrets
 import time
@@ -10,9 +11,11 @@ from functools import partial
 
 import aiohttp
 
+from mirelay.consensus.configuration import ConfigurationHistory, find_configuration_loss
 from mirelay.consensus.errors import LogCorruptionError, LogWriteError
+from mirelay.consensus.log import LogLoss
 from mirelay.consensus.log_files import remove_database
-from mirelay.consensus.log_loss import read_log_loss
+from mirelay.consensus.log_loss import merge_log_losses, read_log_loss
 from mirelay.consensus.log_store import UnsalvagedLogError
 from mirelay.consensus.node import RaftConfig, RaftNode
 from mirelay.consensus.peers import PeerDirectory
@@ -30,7 +33,9 @@ from mirelay.replica.blobs.repair import BlobRepair
 from mirelay.replica.blobs.replay import ReplayProcess
 from mirelay.replica.blobs.served_files import ServedFiles
 from mirelay.replica.certificate_expiry import step_down_at_expiry
+from mirelay.replica.configurations import load_configurations
 from mirelay.replica.core import ReplicaCore
+from mirelay.replica.disk.configuration_record import ConfigurationFile
 from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.replica.disk.log_scrubber import scrub_log, scrub_structure
 from mirelay.replica.disk.snapshot_database import UnusableSnapshotError, remove_snapshot
@@ -40,6 +45,7 @@ from mirelay.replica.disk.trust import (
     check_disk,
     check_only_copy,
     create_unsalvaged_error,
+    locate_write_counter,
     open_write_counter,
     record_log_replacement,
     remove_loss_after_recovery,
@@ -66,6 +72,8 @@ from mirelay.storage.snapshots import SnapshotCache
 
 _SNAPSHOT_COUNT = 3  # The one for newcomers, its predecessor and one other version.
 
+_logger = logging.getLogger(__name__)
+
 
 async def run_replica(config: ReplicaConfig, *, is_loss_accepted: bool = False) -> None:
     """Serve until cancelled.
@@ -82,34 +90,52 @@ async def run_replica(config: ReplicaConfig, *, is_loss_accepted: bool = False) 
     )
     async with AsyncExitStack() as stack:
         stack.enter_context(lock_directory(directory.root))
-        counter = open_write_counter(config)
-        if is_restored := directory.restore_marker_path.exists():
+        configuration_file = ConfigurationFile(config)
+        is_restored = directory.restore_marker_path.exists()
+        if is_restored or is_loss_accepted:
+            configuration_file.remove_record()
+        record = configuration_file.load_record()
+        is_single = configuration_file.was_single(record)
+        counter = open_write_counter(config, is_single)
+        if is_restored:
             counter.clear()  # `backup restore` cannot clear that of another user or machine.
         (staging := TransferStaging(directory)).install_transfer(config.index, counter)
-        is_single = len(config.replicas) == 1
         try:
             state_snapshots = stack.enter_context(
                 _open_state_snapshots(
                     directory,
                     counter,
                     allows_salvage=is_loss_accepted or not is_single,
-                    is_append_only=is_single,
+                    is_append_only=is_single and record is None,
                 )
             )
         except UnsalvagedLogError as error:
             raise create_unsalvaged_error(directory, error) from error
         log = state_snapshots.log
         blobs = BlobStore(directory.blob_directory)
+        configurations = load_configurations(log, state_snapshots.restored_state)
+        voter_ids = configurations.newest.voter_ids
+        configuration_loss = (
+            find_configuration_loss(log, record.index, record.term) if record else None
+        )
+        if voter_ids and not configuration_loss and is_single != (voter_ids == (config.index,)):
+            is_single = not is_single
+            counter.move_file(locate_write_counter(config, is_single), is_portable=is_single)
+        if is_restored:
+            counter.clear()
+            _logger.warning("The restored ledger resumes once its replicas %s run.", [*voter_ids])
         if is_loss_accepted:
             accept_data_loss(log, counter)
-        if len(config.replicas) == 1:
+        if is_single:
             check_only_copy(directory, log, counter)
-        restore_commit_index(log, len(config.replicas))
+        restore_commit_index(log, len(voter_ids))
         core = _create_core(
             config,
             state_snapshots,
             blobs,
-            check_disk(log, counter),
+            check_disk(log, counter) and not configuration_loss,
+            configurations,
+            configuration_loss,
             clock_id=counter.obtain_clock_id(),
             is_restored=is_restored,
             is_log_replaced=record_log_replacement(directory, log),
@@ -174,6 +200,7 @@ async def run_replica(config: ReplicaConfig, *, is_loss_accepted: bool = False) 
             TransferReceiver(runtime, staging, blobs, session).run(),
             averages.run(core),
             remove_loss_after_recovery(directory, core.node),
+            configuration_file.follow_changes(runtime, counter),
             step_down_at_expiry(core, get_expiry_s(config.certificate_file.read_bytes())),
             pacer.adapt_rate(probes.get_delay_s, quotas.downloads.count_operations),
         )
@@ -211,11 +238,14 @@ def _create_core(
     snapshots: StateSnapshots,
     blobs: BlobStore,
     is_disk_trusted: bool,
+    configurations: ConfigurationHistory,
+    configuration_loss: LogLoss | None,
     clock_id: int | None = None,
     is_restored: bool = False,
     is_log_replaced: bool = False,
 ) -> ReplicaCore:
     generator = random.SystemRandom()  # Contributors must not predict the draw of calls.
+    log_loss = read_log_loss(snapshots.log.path)
     node = RaftNode(
         RaftConfig(config.index, len(config.replicas)),
         snapshots.log,
@@ -227,7 +257,8 @@ def _create_core(
         clock_id=clock_id,
         is_restored=is_restored,
         has_reissued_keys=config.key_epoch is not None,
-        log_loss=read_log_loss(snapshots.log.path),
+        log_loss=merge_log_losses(log_loss, configuration_loss) if configuration_loss else log_loss,
+        configurations=configurations,
         get_wall_time_ms=lambda: time.time_ns() // 1_000_000,
     )
     inventory = BlobInventory(blobs.list_sizes())

@@ -74,7 +74,7 @@ def _verify_message(
             voucher = _decode_unambiguous_json(signed_voucher.payload, commands.VOUCHER_DECODER)
             if voucher.redemption_key is not None:
                 _require_valid_key("redemption_key", voucher.redemption_key)
-        case commands.ReplaceMember(member=member):
+        case commands.ReplaceMember(member=member) | commands.AddMember(member=member):
             _require_valid_key("member.public_key", member.public_key)
     return message, payload
 

@@ -28,6 +28,6 @@ async def start_successor(network, index, new_directory):
 
 async def replace_stub_validator(*arguments):
     """The task "stub" cannot load a dataset. tests/operator/test_rotation.py tests that check."""
-    target = "mirelay.operator.recovery.replacement._Replacement.pack_secret_data"
+    target = "mirelay.operator.recovery.replacement.pack_secret_data"
     with mock.patch(target, return_value=arguments[-1]):
         return await replace_validator(*arguments)

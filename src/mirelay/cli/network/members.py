@@ -1,4 +1,4 @@
-"""The `network` commands that change the certificates, data and keys of replicas and validators."""
+"""The `network` commands that change the replicas and validators, and their keys and data."""
 
 import shlex
 from collections.abc import Awaitable
@@ -6,6 +6,7 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import click
+import msgspec
 
 from mirelay.cli.common import exclusive_json_option, print_result, run_command
 from mirelay.cli.network.options import (
@@ -15,9 +16,10 @@ from mirelay.cli.network.options import (
 )
 from mirelay.operator.administration import Operator
 from mirelay.operator.configuration.layout import CONFIG_FILE, SIGNING_KEY_FILE
-from mirelay.operator.configuration.specification import MAX_CERTIFICATE_DAYS
+from mirelay.operator.configuration.specification import MAX_CERTIFICATE_DAYS, ReplicaSpecification
+from mirelay.operator.members import Addition, add_replica, add_validator, remove_member
 from mirelay.operator.recovery.replacement import replace_replica, replace_validator
-from mirelay.protocol.network import Member
+from mirelay.protocol.network import Member, Role
 from mirelay.protocol.tls import get_expiry_s, renew_certificate
 from mirelay.storage.files import write_file_atomically
 
@@ -28,6 +30,12 @@ _output_option = click.option(
     type=click.Path(file_okay=False, path_type=Path),
     required=True,
     help="The new machine's directory. It must be missing or empty.",
+)
+_secret_data_option = click.option(
+    "--secret-data",
+    type=click.Path(exists=True, path_type=Path),
+    required=True,
+    help="The network's secret data, which is copied to the new directory.",
 )
 
 
@@ -119,12 +127,7 @@ async def replace_replica_machine(
 @create_operator_command("validator")
 @click.argument("index", type=click.IntRange(0))
 @_output_option
-@click.option(
-    "--secret-data",
-    type=click.Path(exists=True, path_type=Path),
-    required=True,
-    help="The network's secret data, which is copied to the new directory.",
-)
+@_secret_data_option
 async def replace_validator_machine(
     operator: Operator, index: int, output_directory: Path, secret_data: Path
 ) -> Output:
@@ -155,4 +158,60 @@ async def _describe_replacement(replacement: Awaitable[Member], output_directory
     return {"member": member, "command": command}, [text]
 
 
-COMMANDS = (renew_node_certificate, reissue_keys, rotate_secret, replace_member)
+@create_operator_command("replica")
+@click.option("--host", required=True, help="Its DNS name or IP address.")
+@click.option("--bind-host", help="The interface to listen on. Default: the host.")
+@click.option("--port", type=click.IntRange(1, 65535), default=7400)
+@click.option("--internal-port", type=click.IntRange(1, 65535), default=7500)
+async def add_replica_machine(operator: Operator, **address: object) -> Output:
+    """Add a replica, which votes once it runs and has copied the ledger and the weights."""
+    addition = await add_replica(operator, msgspec.convert(address, ReplicaSpecification))
+    note = "It votes once `mirelay network status` exits with 0. Then take a backup."
+    return _describe_addition(addition, note)
+
+
+@create_operator_command("validator")
+@_secret_data_option
+async def add_validator_machine(operator: Operator, secret_data: Path) -> Output:
+    """Add a validator."""
+    return _describe_addition(await add_validator(operator, secret_data))
+
+
+@click.group("add", commands=[add_replica_machine, add_validator_machine])
+def add_member() -> None:
+    """Add a machine to the running network. After an interruption, repeat the command."""
+
+
+def _describe_addition(addition: Addition, *notes: str) -> Output:
+    member, directory = addition
+    command = ["mirelay", member.role.value, str(directory / CONFIG_FILE)]
+    text = (
+        f"The network has {member.role} {member.index}. Copy {directory} to its machine, and start "
+        f"it:\n  {shlex.join(command)}"
+    )
+    return {"member": member, "directory": str(directory), "command": command}, [text, *notes]
+
+
+@create_operator_command("remove")
+@click.argument("role", type=click.Choice([item.value for item in Role], case_sensitive=False))
+@click.argument("index", type=click.IntRange(0))
+async def remove_machine(operator: Operator, role: str, index: int) -> Output:
+    """Remove replica or validator INDEX, and revoke its keys. Its process then exits."""
+    await remove_member(operator, Role(role), index)
+    lines = [
+        f"Removed {role} {index}. Disable its service, and keep your {role}-{index}/, which the "
+        "recovery of an earlier backup needs."
+    ]
+    if role == Role.REPLICA:
+        lines.append("Earlier links work while one of their replicas remains.")
+    return {"role": role, "index": index}, lines
+
+
+COMMANDS = (
+    renew_node_certificate,
+    reissue_keys,
+    rotate_secret,
+    add_member,
+    replace_member,
+    remove_machine,
+)

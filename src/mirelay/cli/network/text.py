@@ -54,6 +54,12 @@ def format_health(health: NetworkHealth, findings: Sequence[Finding]) -> Iterato
     yield ""
     for replica in health.replicas:
         yield from _format_replica(replica)
+    if (learner := health.learner) is not None:
+        yield from _format_replica(learner)
+        yield (
+            "  It was added, and votes once it runs and has copied everything. To cancel that, "
+            f"run `mirelay network remove replica {learner.replica_id}`."
+        )
     if (scheduler := health.scheduler) is not None:
         for validator in scheduler.validators:
             yield f"validator {validator.index}: {'online' if validator.is_online else 'offline'}"

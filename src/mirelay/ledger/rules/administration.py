@@ -1,4 +1,4 @@
-"""The operator's control of a running network: its parameters, members, secret and closure."""
+"""The operator's control of a running network: its parameters, secret and closure."""
 
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -15,9 +15,7 @@ from mirelay.protocol.network import (
     CALIBRATED_PARAMETERS,
     MIN_CLIENT_VERSION,
     MIN_DEFAULT_SLOT_MS,
-    Member,
     Parameters,
-    Role,
 )
 from mirelay.protocol.reasons import Reason, quote_text
 from mirelay.protocol.records import NETWORK_CLOSED_REASON_CODE, Outcome, Turn, TurnState
@@ -195,19 +193,3 @@ def rotate_secret(state: LedgerState, secret_data_hash: str) -> list[Event]:
             f"The network has already used the secret dataset {secret_data_hash}.",
         )
     return [events.SecretRotated(secret_data_hash)]
-
-
-def replace_member(state: LedgerState, member: Member) -> list[Event]:
-    current = state.members.get((member.role, member.index))
-    if current is None:
-        raise RequestError(ErrorCode.NOT_FOUND, f"There is no {member.role} {member.index}.")
-    # After a restore, the operator skips the generations that lost entries may have issued.
-    if member.generation <= current.generation:
-        raise RequestError(
-            ErrorCode.STATE_CONFLICT,
-            f"The next generation of {member.role} {member.index} is {current.generation + 1}, "
-            f"got {member.generation}.",
-        )
-    if member.role is Role.REPLICA and not (member.url and member.internal_url):
-        raise RequestError(ErrorCode.MALFORMED_REQUEST, "A replica needs url and internal_url.")
-    return [events.MemberReplaced(member)]

@@ -2,6 +2,7 @@
 
 from mirelay.operator.configuration.layout import CONFIG_FILE, DATA_DIRECTORY
 from mirelay.protocol.network import Role
+from mirelay.protocol.node_config import MEMBERS_DIRECTORY
 
 _TEMPLATE = """\
 [Unit]
@@ -44,6 +45,7 @@ _ROLE_SETTINGS = {
         "LimitNOFILE=65536\n"
         "# Its workers must keep serving during a handover, so only it receives SIGTERM.\n"
         "KillMode=mixed\n"
+        "StateDirectory=mirelay/replica-{index}/{members}\n"
         "# Its write counter in /dev/shm must survive a restart, so do not set RemoveIPC."
     ),
     Role.VALIDATOR: (
@@ -67,5 +69,5 @@ def format_unit(role: Role, index: int) -> str:
         directory=f"/var/lib/mirelay/{role}-{index}",
         config_file=CONFIG_FILE,
         data_directory=DATA_DIRECTORY,
-        role_settings=_ROLE_SETTINGS[role],
+        role_settings=_ROLE_SETTINGS[role].format(index=index, members=MEMBERS_DIRECTORY),
     )

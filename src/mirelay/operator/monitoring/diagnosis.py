@@ -98,7 +98,13 @@ def list_findings(health: NetworkHealth, wall_time_s: float) -> list[Finding]:
 
 def _list_health_stalls(health: NetworkHealth) -> list[Stall]:
     replicas = [replica.status for replica in health.replicas]
-    return list_stalls(replicas, health.network, health.scheduler)
+    return list_stalls(
+        replicas,
+        health.network,
+        health.scheduler,
+        None,
+        [item.replica_id for item in health.replicas],
+    )
 
 
 def _describe_stall(stall: Stall, health: NetworkHealth) -> Finding:

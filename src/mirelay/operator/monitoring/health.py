@@ -14,7 +14,7 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.api import NetworkStatus, RecoveryState, ReplicaStatus, SchedulerStatus
 from mirelay.protocol.entries import compute_entry_hash
 from mirelay.protocol.errors import RequestError
-from mirelay.protocol.network import Member, Role
+from mirelay.protocol.network import Member, Role, arrange_by_index
 from mirelay.protocol.tokens import Invite
 
 _LEDGER_TIMEOUT_S = 5.0
@@ -73,12 +73,14 @@ class NetworkHealth(msgspec.Struct, frozen=True):
     stop: LedgerStop | None  # None while the ledger can commit.
     scheduler: SchedulerStatus | None  # None without a leader.
     divergence: Divergence | None = None
+    learner: ReplicaHealth | None = None  # A replica that was added, and does not vote yet.
 
     @property
     def is_healthy(self) -> bool:
         return (
             self.network is not None
             and self.divergence is None
+            and self.learner is None
             and find_common_leader(self.replicas) is not None
             and not any(replica.problem for replica in self.replicas)
         )
@@ -96,13 +98,9 @@ async def fetch_network_health(
     async with NetworkClient(
         invite, generation_file=generation_file, timeout_s=_LEDGER_TIMEOUT_S
     ) as client:
-        replicas = add_lags(await fetch_replica_health(client, range(client.replica_count)))
+        replicas, learner = await _fetch_members_health(client, invite)
         statuses = [item.status for item in replicas if item.status and item.status.is_serving]
         divergence = await find_divergence(client, statuses)
-        if statuses and not all(item.status for item in replicas):
-            with contextlib.suppress(NetworkUnavailableError, RequestError):
-                members = (await client.get_network()).members
-                replicas = mark_lost_successors(replicas, members)
         network = scheduler = None
         with contextlib.suppress(NetworkUnavailableError, RequestError):
             if leaders := [status for status in statuses if status.is_leader]:
@@ -128,7 +126,31 @@ async def fetch_network_health(
             # The operator needs the status after a restore, and with an unusable file.
             except (HistoryDivergedError, CheckpointFileError, OSError):
                 network = await fetch_newest_status(None)
-    return NetworkHealth(replicas, network, find_ledger_stop(replicas), scheduler, divergence)
+    return NetworkHealth(
+        replicas, network, find_ledger_stop(replicas), scheduler, divergence, learner
+    )
+
+
+async def _fetch_members_health(
+    client: NetworkClient, invite: Invite
+) -> tuple[list[ReplicaHealth], ReplicaHealth | None]:
+    """Return the voters and the learner. `invite` may predate a change of the members."""
+    replica_ids, network = client.replica_ids, None
+    replicas = await fetch_replica_health(client, replica_ids)
+    if indexes := [i.status.applied_index for i in replicas if i.status and i.status.is_serving]:
+        with contextlib.suppress(NetworkUnavailableError, RequestError, HistoryDivergedError):
+            network = await client.get_network(min_index=max(indexes))
+    if client.replica_ids != replica_ids:
+        replicas = await fetch_replica_health(client, client.replica_ids)
+    if network and not all(item.status for item in replicas):
+        replicas = mark_lost_successors(replicas, network.members)
+    if network is None or (learner := network.learner) is None:
+        return add_lags(replicas), None
+    urls = arrange_by_index({learner.index: learner.url or ""}, "")
+    async with NetworkClient(msgspec.structs.replace(invite, urls=urls)) as learner_client:
+        replicas += await fetch_replica_health(learner_client, [learner.index])
+    *voters, learner_health = add_lags(replicas)
+    return voters, learner_health
 
 
 async def find_divergence(
@@ -299,7 +321,7 @@ def mark_lost_successors(
         for item in replicas
         if item.status and item.status.is_serving and item.status.leader_id is not None
         for replica_id, generation in item.status.replica_generations.items()
-        if generation > generations[replica_id]
+        if generation > generations.get(replica_id, generation)
     }
     return [
         msgspec.structs.replace(item, has_lost_successor=item.replica_id in successor_ids)

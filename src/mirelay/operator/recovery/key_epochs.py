@@ -32,8 +32,8 @@ from mirelay.operator.recovery.replaced_addresses import (
 )
 from mirelay.protocol.commands import ReplaceMember
 from mirelay.protocol.config_files import ConfigError, load_config
-from mirelay.protocol.network import Member, Role
-from mirelay.protocol.node_config import NodeConfig, Peer, ReplicaConfig, ValidatorConfig
+from mirelay.protocol.network import MAX_MEMBER_INDEX, Member, Role
+from mirelay.protocol.node_config import NodeConfig, ReplicaConfig, ValidatorConfig, list_peers
 from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.tls import Credentials, NodeIdentity, issue_certificate
 from mirelay.protocol.tokens import Invite
@@ -64,7 +64,7 @@ def reissue_member_keys(
     epoch = max(int(time.time()), *generations) + 1
     keys = {path: SigningKey.generate() for path in configs}
     members = {path: _create_member(configs[path], epoch, keys[path]) for path in configs}
-    peers = [Peer(item.internal_url, epoch) for item in members.values() if item.internal_url]
+    peers = list_peers(members.values())
     members_json = msgspec.json.encode(list(members.values()))
     write_file_atomically(operator_directory / _MEMBERS_FILE, members_json)
     for path, config in configs.items():
@@ -96,7 +96,11 @@ async def commit_reissued_keys(
     """
     reissued = {(item.role, item.index): item for item in _load_members(operator_directory)}
     epoch = max((item.generation for item in reissued.values()), default=0)
-    members = (await client.get_network()).members
+    network = await client.get_network()
+    members = network.all_members
+    known_keys = {(item.role, item.index) for item in (*members, *network.removed_members)}
+    for role, index in sorted(reissued.keys() - known_keys):
+        _logger.warning("The ledger lacks %s %d. Repeat its `mirelay network add`.", role, index)
     if any(item.generation < epoch for item in members) and not await _is_deployed(client, epoch):
         _logger.warning(
             "The replicas do not run with the keys in %s, so their current ones stay valid. If "
@@ -187,7 +191,7 @@ async def _is_deployed(client: NetworkClient, epoch: int) -> bool:
 
 
 async def _fetch_running_generations(client: NetworkClient) -> Counter[int]:
-    replicas = await fetch_replica_health(client, range(client.replica_count))
+    replicas = await fetch_replica_health(client, client.replica_ids)
     statuses = [item.status for item in replicas if item.status]
     return Counter(
         {item.replica_id: item.replica_generations.get(item.replica_id, 0) for item in statuses}
@@ -220,14 +224,18 @@ def _load_members(operator_directory: Path) -> list[Member]:
 def _load_configs(
     network_directory: Path, operator_directory: Path, invite: Invite
 ) -> dict[Path, NodeConfig]:
-    """Every replica's is required, and comes in the order of the ids."""
+    """Every voter's is required. The backup can predate a removal, so all others count too."""
     configs: dict[Path, NodeConfig] = {}
     addresses = []
-    for index, url in enumerate(invite.urls):
+    for index in range(MAX_MEMBER_INDEX + 1):
         path = network_directory / f"{Role.REPLICA}-{index}" / CONFIG_FILE
+        url = invite.urls[index] if index < len(invite.urls) else ""
+        if not url and not path.exists():
+            continue
         replica = apply_recorded_address(operator_directory, load_config(path, ReplicaConfig))
         configs[path] = replica = apply_learned_url(operator_directory, replica, url)
-        addresses.append(get_configured_address(replica))
+        if url:  # A later replica may have the address of a removed one.
+            addresses.append(get_configured_address(replica))
     for path in sorted(network_directory.glob(f"{Role.VALIDATOR}-*/{CONFIG_FILE}")):
         configs[path] = load_config(path, ValidatorConfig)
     for path, config in configs.items():

@@ -11,10 +11,12 @@ MAJORITY_TIMEOUT_S = 5.0
 POLL_INTERVAL_S = 0.2
 
 
-async def fetch_majority_problems(client: NetworkClient, revoked_ids: set[int]) -> str | None:
+async def fetch_majority_problems(
+    client: NetworkClient, revoked_ids: set[int], voter_count: int | None = None
+) -> str | None:
     """Return why the replicas outside `revoked_ids` are no healthy majority, or None."""
-    other_ids = [index for index in range(client.replica_count) if index not in revoked_ids]
-    majority_count = get_majority_count(client.replica_count)
+    other_ids = [index for index in client.replica_ids if index not in revoked_ids]
+    majority_count = get_majority_count(voter_count or client.replica_count)
     if len(other_ids) < majority_count:
         return f"only {len(other_ids)} would remain"
     deadline = time.monotonic() + MAJORITY_TIMEOUT_S

@@ -40,6 +40,12 @@ def get_configured_address(config: ReplicaConfig) -> ReplicaSpecification:
     )
 
 
+def parse_address(member: Member) -> ReplicaSpecification:
+    url, internal_url = urlsplit(member.url or ""), urlsplit(member.internal_url or "")
+    fields = {"host": url.hostname, "port": url.port, "internal_port": internal_url.port}
+    return msgspec.convert(fields, ReplicaSpecification)
+
+
 def record_address(operator_directory: Path, member: Member, address: ReplicaSpecification) -> None:
     node_directory = operator_directory.absolute().with_name(f"{Role.REPLICA}-{member.index}")
     move = _Move(member.generation, address)
@@ -95,7 +101,7 @@ def apply_learned_url(operator_directory: Path, config: ReplicaConfig, url: str)
     if (
         generation <= max(config.generation, config.replicas[config.index].generation)
         or address.url not in file.earlier_urls.load_urls().get(config.index, ())
-        or address.url == url
+        or url in (address.url, "")
     ):
         return config
     parts = urlsplit(url)

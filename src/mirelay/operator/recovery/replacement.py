@@ -10,12 +10,12 @@ import time
 from collections.abc import AsyncIterator, Callable, Iterable, Mapping
 from contextlib import asynccontextmanager
 from pathlib import Path
-from urllib.parse import urlsplit
 
 import msgspec
 from msgspec.structs import asdict, replace
 
 from mirelay.client.errors import NetworkUnavailableError
+from mirelay.client.membership import list_replica_ids
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.task_files import fetch_task
 from mirelay.operator.administration import Operator
@@ -33,13 +33,17 @@ from mirelay.operator.recovery.remaining_majority import (
     POLL_INTERVAL_S,
     fetch_majority_problems,
 )
-from mirelay.operator.recovery.replaced_addresses import record_address, update_running_peer
+from mirelay.operator.recovery.replaced_addresses import (
+    parse_address,
+    record_address,
+    update_running_peer,
+)
 from mirelay.operator.recovery.replacement_plan import PlanFile, ReplacementError, ReplacementPlan
 from mirelay.operator.threads import run_cancellable_thread
 from mirelay.protocol.api import NetworkStatus, ReplicaStatus
 from mirelay.protocol.commands import ReplaceMember
 from mirelay.protocol.network import Member, Role
-from mirelay.protocol.node_config import Peer
+from mirelay.protocol.node_config import list_peers
 from mirelay.protocol.signing import SigningKey
 from mirelay.storage.directories import create_temporary_directory, stage_directory
 from mirelay.storage.files import fsync_directory, lock_directory
@@ -50,22 +54,23 @@ async def replace_replica(
     operator: Operator, index: int, output_directory: Path, address_fields: Mapping[str, object]
 ) -> Member:
     """`address_fields` are the fields of `ReplicaSpecification` that differ from the old ones."""
-    if len(operator.invite.urls) == 1:
+    if len(list_replica_ids(operator.invite.urls)) == 1:
         raise ReplacementError(
             "The only replica cannot be replaced, because no other one holds the ledger. "
-            "Move its directory to the new machine, or restore a backup there."
+            "Add its successor with `mirelay network add replica`, and then remove it. If its "
+            "disk is lost, restore a backup."
         )
     async with _start_replacement(
         operator, Role.REPLICA, index, output_directory, address_fields
     ) as replacement:
         unfinished = replacement.unfinished_plan
-        addresses = [_parse_address(member) for member in replacement.replicas]
+        addresses = {member.index: parse_address(member) for member in replacement.replicas}
         previous = replacement.planned_address or addresses[index]
         address = msgspec.convert({**asdict(previous), **address_fields}, ReplicaSpecification)
         if unfinished is not None:
             _require_planned_address(index, previous, address_fields)
         addresses[index] = address
-        check_distinct_ports(addresses)
+        check_distinct_ports(list(addresses.values()))
         if unfinished is None:
             check_host_encoding(address.host)
         plan = unfinished or replacement.create_plan(address)
@@ -84,7 +89,9 @@ async def replace_validator(
     ) as replacement:
         plan = replacement.unfinished_plan or replacement.create_plan(None)
         with create_temporary_directory(operator.directory) as temporary_directory:
-            secret_data = await replacement.pack_secret_data(secret_data, temporary_directory)
+            secret_data = await pack_secret_data(
+                operator, replacement.client, secret_data, temporary_directory
+            )
             return await replacement.execute_plan(
                 plan,
                 output_directory,
@@ -92,6 +99,19 @@ async def replace_validator(
                     path, plan.member, plan.key, secret_data
                 ),
             )
+
+
+async def pack_secret_data(
+    operator: Operator, client: NetworkClient, source: Path, directory: Path
+) -> Path:
+    # Imported here, because the other commands of `mirelay network` do not need NumPy.
+    from mirelay.operator.secret_data.secret_check import stage_committed_secret
+    from mirelay.tasks.custom.pinning import load_pinned_task
+
+    specification = await fetch_task(client, operator.directory)
+    task = await run_cancellable_thread(load_pinned_task, specification, operator.find_task_file())
+    data_hash = (await client.get_status()).secret_data_hash
+    return await run_cancellable_thread(stage_committed_secret, task, source, directory, data_hash)
 
 
 class _Replacement:
@@ -112,7 +132,7 @@ class _Replacement:
             if member.role is Role.REPLICA
         )
         self._operator = operator
-        self._client = client
+        self.client = client
         self._current = current
         self._status = status
         self._plan_file = PlanFile(operator, current.role, current.index)
@@ -125,18 +145,6 @@ class _Replacement:
             if plan.member.generation > current.generation or plan.member == current:
                 self.planned_address = plan.address
                 self.unfinished_plan = plan if self._can_resume(plan, output_directory) else None
-
-    async def pack_secret_data(self, source: Path, directory: Path) -> Path:
-        # Imported here, because the other commands of `mirelay network` do not need NumPy.
-        from mirelay.operator.secret_data.secret_check import stage_committed_secret
-        from mirelay.tasks.custom.pinning import load_pinned_task
-
-        specification = await fetch_task(self._client, self._operator.directory)
-        task_file = self._operator.find_task_file()
-        task = await run_cancellable_thread(load_pinned_task, specification, task_file)
-        return await run_cancellable_thread(
-            stage_committed_secret, task, source, directory, self._status.secret_data_hash
-        )
 
     def create_plan(self, address: ReplicaSpecification | None) -> ReplacementPlan:
         key, current = SigningKey.generate(), self._current
@@ -171,13 +179,14 @@ class _Replacement:
             with stage_directory(
                 output_directory, names.SIGNING_KEY_FILE, self._operator.directory
             ) as staging_directory:
-                write_files(_create_writer(self._operator, self.replicas, plan), staging_directory)
+                writer = create_node_writer(self._operator, (*self.replicas, plan.member))
+                write_files(writer, staging_directory)
                 await self._commit_plan(plan)
                 _record_delivery(self._operator, self._plan_file, plan)
         if plan.address is not None:
             record_address(self._operator.directory, plan.member, plan.address)
-        await self._client.get_network()
-        self._operator.save_urls(self._client.urls)
+        await self.client.get_network()
+        self._operator.save_urls(self.client.urls)
         self._plan_file.path.unlink()
         fsync_directory(self._operator.directory)
         return plan.member
@@ -206,11 +215,11 @@ class _Replacement:
         if (member := plan.member) == self._current:
             return
         if member.role is Role.REPLICA:
-            await _require_remaining_majority(self._client, member.index)
+            await _require_remaining_majority(self.client, member.index)
         self._plan_file.save_plan(plan)
         try:
             request = ReplaceMember(member, nonce=member.public_key)
-            await self._client.submit_request(self._operator.key, request)
+            await self.client.submit_request(self._operator.key, request)
         except NetworkUnavailableError as error:
             raise NetworkUnavailableError(
                 f"{error}. The replacement may have been applied. Repeat the command to complete "
@@ -224,19 +233,11 @@ def _record_delivery(operator: Operator, plan_file: PlanFile, plan: ReplacementP
     plan_file.save_plan(replace(plan, is_delivered=True))
 
 
-def _create_writer(
-    operator: Operator, replicas: Iterable[Member], plan: ReplacementPlan
-) -> NodeWriter:
-    members = {(item.role, item.index): item for item in (*replicas, plan.member)}
-    peers = tuple(
-        Peer(item.internal_url or "", item.generation)
-        for item in members.values()
-        if item.role is Role.REPLICA
-    )
+def create_node_writer(operator: Operator, members: Iterable[Member]) -> NodeWriter:
     return NodeWriter(
         operator.invite.network_id,
         operator.load_authority(),
-        peers,
+        list_peers(members),
         operator.config,
         operator.find_task_file(),
     )
@@ -260,7 +261,7 @@ async def _start_replacement(
             candidates = {member.index: member for member in members if member.role is role}
             if index not in candidates:
                 raise ReplacementError(
-                    f"There is no {role} {index}; the indexes are 0 to {len(candidates) - 1}."
+                    f"There is no {role} {index}; the indexes are {sorted(candidates)}."
                 )
             statuses = await _fetch_statuses(client)
             generations = [
@@ -314,7 +315,7 @@ async def _deliver_awaited_successor(
         with stage_directory(
             output_directory, names.SIGNING_KEY_FILE, operator.directory
         ) as staging_directory:
-            writer = _create_writer(operator, plan.replicas, plan)
+            writer = create_node_writer(operator, (*plan.replicas, plan.member))
             writer.write_replica(staging_directory, plan.member, plan.key, plan.address)
             _record_delivery(operator, plan_file, plan)
     raise ReplacementError(
@@ -336,7 +337,7 @@ def _require_planned_address(
 
 
 async def _fetch_statuses(client: NetworkClient) -> list[ReplicaStatus]:
-    replicas = await fetch_replica_health(client, range(client.replica_count))
+    replicas = await fetch_replica_health(client, client.replica_ids)
     return [item.status for item in replicas if item.status]
 
 
@@ -347,9 +348,3 @@ async def _require_remaining_majority(client: NetworkClient, replaced_id: int) -
             f"Replacing replica {replaced_id} would stop the ledger: it needs "
             f"{get_majority_count(client.replica_count)} other healthy replicas, but {problems}."
         )
-
-
-def _parse_address(member: Member) -> ReplicaSpecification:
-    url, internal_url = urlsplit(member.url or ""), urlsplit(member.internal_url or "")
-    fields = {"host": url.hostname, "port": url.port, "internal_port": internal_url.port}
-    return msgspec.convert(fields, ReplicaSpecification)

@@ -69,9 +69,9 @@ function describeFreshness(overview) {
   return [`This view lags by ${formatNumber(lag_entry_count)} entries`, "warning"];
 }
 
-function describeOutage({ stall, replicas }) {
+function describeOutage({ stall, replicas, replica_ids }) {
   if (STOP_CODES.includes(stall?.code)) return STOP_TEXT;
-  const ids = [...replicas.keys()].filter((index) => !replicas[index]);
+  const ids = [...replicas.keys()].filter((index) => !replicas[index]).map((index) => replica_ids?.[index] ?? index);
   if (!ids.length) return "";
   const subject = ids.length > 1 ? `Replicas ${ids.join(", ")} are` : `Replica ${ids[0]} is`;
   return `${subject} unreachable. The network needs ${Math.floor(replicas.length / 2) + 1} of its ${replicas.length}.`;

@@ -219,7 +219,7 @@ export function createBooks({ status: { books } }) {
   return [createSum(terms, "Funded", books.funded)];
 }
 
-function createReplicas({ replica_id, replicas, scheduler }) {
+function createReplicas({ replica_id, replicas, replica_ids, scheduler }) {
   if (!replicas.length) return [createNote("Unknown while this replica does not answer.")];
   const createRole = (replica) => {
     if (!replica) return createBadge("unreachable", "bad");
@@ -229,8 +229,9 @@ function createReplicas({ replica_id, replicas, scheduler }) {
     if (replica.leader_id === null) return createBadge("no leader", "warning");
     return replica.is_leader ? createBadge("leader", "active") : createBadge("follower", "good");
   };
+  const ids = replicas.map((_, index) => replica_ids?.[index] ?? index);
   const rows = replicas.map((replica, index) => [
-    index === replica_id ? `${index} (this view)` : `${index}`,
+    ids[index] === replica_id ? `${replica_id} (this view)` : `${ids[index]}`,
     createRole(replica),
     replica ? formatNumber(replica.applied_index) : "–",
   ]);

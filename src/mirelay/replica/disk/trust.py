@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from pathlib import Path
 
 from msgspec.structs import replace
 
@@ -27,14 +28,17 @@ class DataLossError(ValueError):
     """The only replica may have lost committed entries, and no peer can supply them."""
 
 
-def open_write_counter(config: ReplicaConfig) -> WriteCounter:
-    if len(config.replicas) == 1:
+def open_write_counter(config: ReplicaConfig, is_single: bool = False) -> WriteCounter:
+    return WriteCounter(locate_write_counter(config, is_single), is_portable=is_single)
+
+
+def locate_write_counter(config: ReplicaConfig, is_single: bool) -> Path | None:
+    if is_single:
         # SQLite silently drops a damaged end of its write-ahead log. Without peers, only a
         # counter that survives a reboot can reveal that (journal/backup.md).
-        path = config.write_counter_file or DataDirectory(config.data_directory).write_counter_path
-        return WriteCounter(path, is_portable=True)
+        return config.write_counter_file or DataDirectory(config.data_directory).write_counter_path
     name = f"{config.network_id}/{config.index}/{config.generation}"
-    return WriteCounter(config.write_counter_file or get_default_counter_path(name))
+    return config.write_counter_file or get_default_counter_path(name)
 
 
 def record_log_replacement(directory: DataDirectory, log: SqliteLogStore) -> bool:

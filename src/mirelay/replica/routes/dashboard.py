@@ -50,6 +50,7 @@ class DashboardApi:
         self._status_poll_lock = asyncio.Lock()
         self._status_poll_time = -math.inf
         self._replicas: tuple[ReplicaStatus | None, ...] = ()
+        self._replica_ids: tuple[int, ...] = ()
         self._scheduler: SchedulerStatus | None = None
         self._ledger_index = 0
         self._ledger: LedgerOverview | None = None
@@ -87,7 +88,9 @@ class DashboardApi:
         lag = max(max(leader_indexes) - core.applied_index, 0) if leader_indexes else None
         ledger = self._describe_ledger() if core.is_serving else None
         scheduler, source = self._scheduler, self._status.describe_replica()
-        stalls = list_stalls(self._replicas, ledger.status if ledger else None, scheduler, source)
+        stalls = list_stalls(
+            self._replicas, ledger.status if ledger else None, scheduler, source, self._replica_ids
+        )
         stall = stalls[0] if stalls else None
         wait = estimate_wait(ledger, scheduler, stall)
         return Overview(
@@ -99,6 +102,7 @@ class DashboardApi:
             stall,
             wait,
             tuple(stalls[1:]),
+            self._replica_ids,
         )
 
     def _describe_ledger(self) -> LedgerOverview | None:
@@ -110,10 +114,13 @@ class DashboardApi:
 
     async def _poll_replica_statuses(self) -> None:
         peers = self._core.peers
+        voter_ids = self._core.node.configuration.voter_ids or peers.peer_ids
+        replica_ids = sorted({*voter_ids, peers.replica_id})
+        peer_ids = [index for index in replica_ids if index != peers.replica_id]
         replicas = await asyncio.gather(
-            *(self.fetch_from_peer(index, "/v1/replica", ReplicaStatus) for index in peers.peer_ids)
+            *(self.fetch_from_peer(index, "/v1/replica", ReplicaStatus) for index in peer_ids)
         )
-        replicas.insert(peers.replica_id, self._status.describe_replica())
+        replicas.insert(replica_ids.index(peers.replica_id), self._status.describe_replica())
         leaders = [item for item in replicas if item and item.is_leader and item.is_serving]
         scheduler = None
         if leader := max(leaders, key=lambda item: item.term, default=None):
@@ -123,6 +130,7 @@ class DashboardApi:
                 else await self.fetch_from_peer(leader.replica_id, "/v1/scheduler", SchedulerStatus)
             )
         self._replicas, self._scheduler = tuple(replicas), scheduler
+        self._replica_ids = tuple(replica_ids)
         self._status_poll_time = time.monotonic()
 
     async def fetch_from_peer(self, replica_id: int, path: str, body_type: type[T]) -> T | None:

@@ -43,9 +43,11 @@ class InternalApi:
         return await handler(request)
 
     def _refuse_replaced_node(self, identity: NodeIdentity) -> None:
+        self._refuse_removed_node(identity)
         generation = self._get_current_generation(identity)
-        if generation is None:
-            raise RequestError(ErrorCode.UNAUTHORIZED, f"{identity} is not a current member.")
+        if generation is None:  # A follower may lack the entry that has added it.
+            code = ErrorCode.UNAUTHORIZED if self._core.proposer else ErrorCode.REPLICA_BEHIND
+            raise RequestError(code, f"{identity} is not a current member.")
         key_epoch = self._core.peers.key_epoch
         if identity.generation < (generation := max(generation, key_epoch)):
             if identity.generation >= key_epoch and not self._is_revocation_final(identity):
@@ -59,6 +61,16 @@ class InternalApi:
                 f"replaced by generation {generation}. Do not start it again.",
             )
 
+    def _refuse_removed_node(self, identity: NodeIdentity) -> None:
+        if identity.role == "validator" or identity.index in self._core.peers.removed_ids:
+            removed_members = self._core.get_ledger().state.removed_members
+            if (Role(identity.role), identity.index) in removed_members:
+                raise RequestError(
+                    ErrorCode.MEMBER_REPLACED,
+                    f"The operator has removed {identity.role} {identity.index}. "
+                    "Do not start it again.",
+                )
+
     def _is_revocation_final(self, identity: NodeIdentity) -> bool:
         """MEMBER_REPLACED ends the caller, so an entry of another history must not cause it.
 
@@ -66,9 +78,11 @@ class InternalApi:
         """
         if not self._core.is_serving:
             return False
-        members = self._core.get_ledger().state.members
-        is_committed = identity.generation < members[Role(identity.role), identity.index].generation
-        committed_keys = {member.public_key for member in members.values()}
+        state = self._core.get_ledger().state
+        member = state.members.get((Role(identity.role), identity.index))
+        is_committed = member is not None and identity.generation < member.generation
+        members = filter(None, (*state.members.values(), state.learner))
+        committed_keys = {member.public_key for member in members}
         return is_committed or committed_keys.issuperset(self._core.peers.list_logged_keys())
 
     def _require_ledger_generation(self, identity: NodeIdentity) -> None:
@@ -121,9 +135,7 @@ class InternalApi:
 
     def _get_current_generation(self, identity: NodeIdentity) -> int | None:
         if identity.role == "replica":
-            peers = self._core.peers
-            is_known = identity.index < peers.replica_count
-            return peers.get_peer(identity.index).generation if is_known else None
+            return self._core.peers.get_peer(identity.index).generation
         member = self._core.get_ledger().state.members.get((Role.VALIDATOR, identity.index))
         return None if member is None else member.generation
 

@@ -77,7 +77,13 @@ class ReadApi:
         genesis_entry = ledger.genesis_entry.to_stored_entry()
         return create_json_response(
             api.NetworkDescription(
-                genesis_entry, members, state.mirror_urls, state.archive, state.archive_policy
+                genesis_entry,
+                members,
+                state.mirror_urls,
+                state.archive,
+                state.archive_policy,
+                state.learner,
+                tuple(state.removed_members.values()),
             )
         )
 

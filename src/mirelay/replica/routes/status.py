@@ -115,8 +115,7 @@ class StatusApi:
             certificate_expiry_s=self._certificate_expiry_s,
             max_rules_version=MAX_RULES_VERSION,
             replica_generations={
-                index: core.peers.get_peer(index).generation
-                for index in range(core.peers.replica_count)
+                index: core.peers.get_peer(index).generation for index in core.peers.replica_ids
             },
             validator_generations=dict(self._validator_generations),
             logged_keys=core.peers.list_logged_keys(),
@@ -167,12 +166,14 @@ class StatusApi:
     ) -> None:
         """Without it, a client that talks to one replica would miss another's replacement."""
         if self._core.is_serving:
-            members = self._core.get_ledger().state.members.values()
+            state = self._core.get_ledger().state
+            members = (*state.members.values(), *state.removed_members.values())
             response.headers[REPLACEMENTS_HEADER] = str(count_replica_replacements(members))
 
     def _is_replacement_lost(self) -> bool:
         peers, members = self._core.peers, self._core.get_ledger().state.members
-        return members[Role.REPLICA, peers.replica_id].generation < peers.own_peer.generation
+        member = members.get((Role.REPLICA, peers.replica_id))
+        return member is not None and member.generation < peers.own_peer.generation
 
     def _measure_free_disk(self) -> int | None:
         """A local file system answers from memory, so this does not block on the disk."""

@@ -67,9 +67,7 @@ class DelayProbes:
         return statistics.median_low(delays_s) if delays_s else None
 
     async def run(self) -> None:
-        async with asyncio.TaskGroup() as tasks:
-            for peer_id in self._peers.peer_ids:
-                tasks.create_task(self._probe_peer(peer_id))
+        await self._peers.run_for_each_peer(self._probe_peer)
 
     async def _probe_peer(self, peer_id: int) -> None:
         path = PathDelay()
@@ -79,6 +77,9 @@ class DelayProbes:
             except OSError:
                 self._reachable_paths.discard(path)
                 await asyncio.sleep(_IDLE_INTERVAL_S)
+            except asyncio.CancelledError:  # The peer was removed.
+                self._reachable_paths.discard(path)
+                raise
 
     async def _probe_until_replaced(self, peer_id: int, path: PathDelay) -> None:
         peer = self._peers.get_peer(peer_id)

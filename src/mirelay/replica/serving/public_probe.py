@@ -64,16 +64,19 @@ class PublicProbe:
 
     def _has_reference_url(self) -> bool:
         """Return whether a replica that still runs has answered at its public URL."""
-        members = self._core.get_ledger().state.members
-        urls = (members[Role.REPLICA, index].url for index in self._list_live_ids())
-        return any(url in self._answered_urls for url in urls)
+        urls = self._get_voter_urls()
+        return any(urls.get(index) in self._answered_urls for index in self._list_live_ids())
+
+    def _get_voter_urls(self) -> dict[int, str | None]:
+        members = self._core.get_ledger().state.members.values()
+        return {item.index: item.url for item in members if item.role is Role.REPLICA}
 
     async def _probe_replicas(self) -> bool:
         """Only a single replica uses its own URL, since that request may not leave the machine."""
-        peers, members = self._core.peers, self._core.get_ledger().state.members
-        indexes = peers.peer_ids or [peers.replica_id]
-        urls = [members[Role.REPLICA, index].url for index in indexes]
-        results = dict(zip(indexes, await asyncio.gather(*map(self._probe_url, urls)), strict=True))
+        if len(urls := self._get_voter_urls()) > 1:
+            urls.pop(self._core.peers.replica_id, None)
+        answers = await asyncio.gather(*map(self._probe_url, urls.values()))
+        results = dict(zip(urls, answers, strict=True))
         return any(results.get(index) for index in self._list_live_ids())
 
     async def _probe_url(self, url: str | None) -> bool:

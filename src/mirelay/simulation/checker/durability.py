@@ -36,10 +36,11 @@ def check_observed_versions(ledger: LedgerView, history: History) -> Iterator[st
 
 def check_stored_weights(ledger: LedgerView, history: History) -> Iterator[str]:
     observations = history.select_records(ReplicaObservation)
-    observed_count = len({observation.replica_id for observation in observations})
-    if 2 * observed_count <= ledger.replica_count:
+    replica_ids = ledger.list_members("replica")
+    observed_count = len({observation.replica_id for observation in observations} & replica_ids)
+    if 2 * observed_count <= len(replica_ids):
         yield (
-            f"only {observed_count} of {ledger.replica_count} replicas served their versions at "
+            f"only {observed_count} of {len(replica_ids)} replicas served their versions at "
             "the end of the run, which is not a majority"
         )
     for observation in observations:

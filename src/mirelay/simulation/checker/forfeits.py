@@ -67,7 +67,7 @@ def _is_upheld(ledger: LedgerView, confirmation: Event) -> bool:
 
 def _is_independent(ledger: LedgerView, confirmation: Event) -> bool:
     turn_id, challenge_id = confirmation["turn_id"], confirmation["challenge_id"]
-    validator_count = sum(member["role"] == "validator" for member in ledger.genesis["members"])
+    validator_count = len(ledger.list_members("validator", confirmation.position))
     return any(
         event["suspicion"]["validator_index"] != confirmation["validator_index"]
         or validator_count == 1

@@ -49,7 +49,6 @@ class LedgerView:
         for event in _iterate_events(entries):
             self._add_event(event)
         self.genesis: Json = entries[0]["events"][0]["genesis"]
-        self.replica_count = sum(member["role"] == "replica" for member in self.genesis["members"])
         self.weights_hashes: dict[int, str] = {0: self.genesis["weights_hash"]} | {
             event["version"]: event["weights_hash"] for event in self.get_events("version_accepted")
         }
@@ -67,6 +66,20 @@ class LedgerView:
     @property
     def last_index(self) -> int:
         return len(self.entries)
+
+    def list_members(self, role: str, position: int | None = None) -> set[int]:
+        """Return the indexes before the event at `position`, or at the end. A learner is none."""
+        indexes = {member["index"] for member in self.genesis["members"] if member["role"] == role}
+        for event in self.merge_events("member_added", "member_promoted", "member_removed"):
+            if position is not None and event.position >= position:
+                break
+            if event["type"] == "member_promoted" and role == "replica":
+                indexes.add(event["index"])
+            elif event["type"] == "member_added" and event["member"]["role"] == role == "validator":
+                indexes.add(event["member"]["index"])
+            elif event["type"] == "member_removed" and event["role"] == role:
+                indexes.discard(event["index"])
+        return indexes
 
     def get_entry(self, index: int) -> Json:
         return self.entries[index - 1]

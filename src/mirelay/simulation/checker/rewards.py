@@ -8,6 +8,9 @@ from mirelay.simulation.checker.exchanges import select_requests
 from mirelay.simulation.checker.ledger_view import Event, LedgerView
 from mirelay.simulation.history import Exchange, History, MajorityOutage, Outage
 
+_Observation = tuple[int, bool, float]  # A ledger index, whether it was read, and the instant.
+_VoterPeriod = tuple[set[int], float, float]
+
 # The timestamp of an entry may be one clock step older than the entry.
 CLOCK_TOLERANCE_S = 0.5
 # A leader needs this long to detect that it has lost its majority.
@@ -49,12 +52,6 @@ def check_ledger_time(ledger: LedgerView, history: History) -> Iterator[str]:
     for previous, entry in itertools.pairwise(ledger.entries):
         if entry["time_ms"] < previous["time_ms"]:
             yield f"ledger time decreases at index {entry['index']}"
-    outages = find_majority_outages(history, ledger.replica_count)
-
-    def compute_offset_s(index: int, instant_s: float) -> float:
-        outage_s = sum(max(0.0, min(instant_s, end_s) - start_s) for start_s, end_s in outages)
-        return float(ledger.get_entry(index)["time_ms"]) / 1000 - (instant_s - outage_s)
-
     writes = [
         (ledger.applied_indices[request_id], False, min(attempt.sent_s for attempt in attempts))
         for request_id, attempts in select_requests(history).items()
@@ -65,6 +62,12 @@ def check_ledger_time(ledger: LedgerView, history: History) -> Iterator[str]:
         for exchange in history.select_records(Exchange)
         if exchange.ledger_index and exchange.ledger_index <= ledger.last_index
     ]
+    outages = find_majority_outages(history, _list_voter_periods(ledger, writes, reads))
+
+    def compute_offset_s(index: int, instant_s: float) -> float:
+        outage_s = sum(max(0.0, min(instant_s, end_s) - start_s) for start_s, end_s in outages)
+        return float(ledger.get_entry(index)["time_ms"]) / 1000 - (instant_s - outage_s)
+
     lowest_offset_s, write_index = math.inf, 0
     for index, is_read, instant_s in sorted(writes + reads):
         offset_s = compute_offset_s(index, instant_s)
@@ -78,18 +81,35 @@ def check_ledger_time(ledger: LedgerView, history: History) -> Iterator[str]:
             lowest_offset_s = math.inf
 
 
-def find_majority_outages(history: History, replica_count: int) -> list[tuple[float, float]]:
+def _list_voter_periods(
+    ledger: LedgerView, writes: list[_Observation], reads: list[_Observation]
+) -> list[_VoterPeriod]:
+    """Return each set of voters, with the earliest start and the latest end of its term."""
+    periods, start_s = [], -math.inf
+    for event in ledger.merge_events("member_promoted", "member_removed"):
+        end_s = min((at_s for index, _, at_s in reads if index >= event.index), default=math.inf)
+        periods.append((ledger.list_members("replica", event.position), start_s, end_s))
+        start_s = max([start_s, *(at_s for index, _, at_s in writes if index <= event.index)])
+    return [*periods, (ledger.list_members("replica"), start_s, math.inf)]
+
+
+def find_majority_outages(
+    history: History, periods: list[_VoterPeriod]
+) -> list[tuple[float, float]]:
     """Return the intervals without a majority, each less the time that detection may take."""
     outages = history.select_records(Outage) + [
         Outage(replica_id, "no_majority", outage.start_s, outage.end_s)
         for outage in history.select_records(MajorityOutage)
-        for replica_id in range(replica_count)
+        for replica_id in set[int]().union(*(period[0] for period in periods))
     ]
     boundaries = sorted({instant for o in outages for instant in (o.start_s, o.end_s)})
     intervals: list[tuple[float, float]] = []
     for start_s, end_s in itertools.pairwise(boundaries):
         down_ids = {o.replica_id for o in outages if o.start_s <= start_s and end_s <= o.end_s}
-        if 2 * (replica_count - len(down_ids)) <= replica_count:
+        voter_sets = [
+            ids for ids, first_s, last_s in periods if first_s < end_s and start_s < last_s
+        ]
+        if all(2 * len(ids - down_ids) <= len(ids) for ids in voter_sets):
             is_continuation = bool(intervals) and intervals[-1][1] == start_s
             intervals.append((intervals.pop()[0] if is_continuation else start_s, end_s))
     return [(start_s + OUTAGE_DETECTION_S, end_s) for start_s, end_s in intervals]

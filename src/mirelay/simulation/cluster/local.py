@@ -1,6 +1,7 @@
 """Runs the replicas and validators of one network as child processes on this machine."""
 
 import asyncio
+import math
 import subprocess
 import sys
 import time
@@ -10,6 +11,8 @@ from pathlib import Path
 from typing import Self
 
 from mirelay.client.network_client import NetworkClient
+from mirelay.operator import members
+from mirelay.operator.administration import Operator
 from mirelay.operator.configuration.layout import NetworkLayout
 from mirelay.operator.configuration.specification import ReplicaSpecification
 from mirelay.operator.monitoring.health import fetch_replica_health, find_common_leader
@@ -72,8 +75,8 @@ class LocalCluster:
 
     def raise_if_crashed(self, name: str) -> None:
         """An exit by signal is a fault that the run must tolerate, so it does not raise."""
-        process = self.named_processes[name]
-        if 0 < (process.poll() or 0) < _SIGNAL_EXIT_CODE_BASE:
+        process = self.named_processes.get(name)
+        if process and 0 < (process.poll() or 0) < _SIGNAL_EXIT_CODE_BASE:
             raise _create_exit_error(name, process, self._get_process_log_path(name))
 
     def start_node(
@@ -104,6 +107,43 @@ class LocalCluster:
     def start_nodes(self, role: Role) -> None:
         for index in range(self.layout.count_nodes(role)):
             self.start_node(role, index)
+
+    async def add_replica(self, address: ReplicaSpecification) -> int:
+        """Add a replica to the running network, start it, and return its id once it votes."""
+        operator = Operator.load(self.layout.directory)
+        index = (await members.add_replica(operator, address)).member.index
+        self.start_node(Role.REPLICA, index)
+        await self.wait_until_voter(index)
+        return index
+
+    async def wait_until_voter(self, index: int, timeout_s: float = math.inf) -> None:
+        """Wait for the promotion of replica `index`, and update `invite`."""
+        operator = Operator.load(self.layout.directory)
+        async with asyncio.timeout(timeout_s), operator.create_client(timeout_s=math.inf) as client:
+            while index not in client.replica_ids:
+                self.raise_if_crashed(f"{Role.REPLICA}-{index}")
+                await asyncio.sleep(_POLL_INTERVAL_S)
+                await client.get_network()
+        self.invite = operator.invite
+
+    async def add_validator(self, secret_data: Path) -> int:
+        """Add a validator to the running network, start it, and return its index."""
+        operator = Operator.load(self.layout.directory)
+        index = (await members.add_validator(operator, secret_data)).member.index
+        self.start_node(Role.VALIDATOR, index)
+        return index
+
+    async def remove_node(self, role: Role, index: int) -> None:
+        """Remove a member from the running network, end its process, and update `invite`."""
+        operator = Operator.load(self.layout.directory)
+        # It exits with an error once it is refused, which is no crash.
+        process = self.processes.pop((role, index), None)
+        self.named_processes.pop(f"{role}-{index}", None)
+        await members.remove_member(operator, role, index)
+        if process is not None:
+            process.kill()
+            process.wait()
+        self.invite = operator.invite
 
     def kill_node(self, role: Role, index: int) -> None:
         """Send SIGKILL, and return once the process has released its ports and locks."""
