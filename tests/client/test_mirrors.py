@@ -26,6 +26,8 @@ class MockMirrors:
         network = self.network
         data = network.blobs[name] if kind == "blobs" else network.encode_snapshot(int(name))
         match behavior:
+            case "lagging":
+                return web.Response(body=data, status=404 if name == "32" else 200)
             case "honest" if "Range" in request.headers:
                 return web.Response(body=data[request.http_range], status=206)
             case "honest" | "rangeless":
@@ -105,3 +107,20 @@ async def test_mirror_whose_misses_are_slow_is_asked_once(mock, servers, synchro
     servers.announce("slow-empty")
     assert await count_replica_files(mock, synchronizer, 3) == 4
     assert servers.request_counts == {"slow-empty": 1}
+
+
+async def test_newcomer_takes_the_previous_snapshot_while_a_mirror_lacks_the_newest(
+    mock, servers, synchronizer
+):
+    mock.append_turns(30)
+    servers.announce("lagging")
+    assert await count_replica_files(mock, synchronizer, 33) == 0
+
+
+async def test_catching_up_asks_the_replicas_only_for_the_newest_versions(
+    mock, servers, synchronizer
+):
+    servers.announce("honest")
+    await synchronizer.get_weights(3)
+    mock.append_turns(8)
+    assert await count_replica_files(mock, synchronizer, 11) == 3

@@ -1,6 +1,8 @@
 """The export is the running average of the lineage, whichever stored average it starts from."""
 
+import asyncio
 import shutil
+from functools import partial
 
 import numpy as np
 import pytest
@@ -15,6 +17,7 @@ from mirelay.protocol.commands import ReportEvaluation, RevertVersion
 from mirelay.protocol.records import Evaluation
 from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.replica.blobs import averages as replica_averages
+from mirelay.replica.blobs import checkpoint_manager, rebuilder, replay
 from mirelay.storage.snapshots import get_snapshot_path
 from mirelay.weights.snapshot import load_weights
 from tests.support.averages import compute_expected_average
@@ -135,3 +138,50 @@ async def test_export_has_the_bias_refit_until_a_revert(network, tmp_path):
     await revert_version(network, 4)
     await check_export(network, tmp_path, (1, 2, 3))
     await network.audit_ledger()
+
+
+@pytest.fixture
+def decoded_turn_ids(monkeypatch):
+    turn_ids, apply_segments = [], replay.apply_segments
+
+    def record_turn(*arguments, turn_id, **keywords):
+        turn_ids.append(turn_id)
+        apply_segments(*arguments, turn_id=turn_id, **keywords)
+
+    monkeypatch.setattr(replay, "apply_segments", record_turn)
+    return turn_ids
+
+
+async def test_one_pass_writes_the_average_and_the_checkpoint(decoded_turn_ids, network):
+    await wait_for_averages(network, [2, 4])
+    await wait_for_files(network, 0, range(6), checkpoints=(2, 4))
+    assert decoded_turn_ids == [item.turn_id for item in network.versions[1:5]]
+
+
+@pytest.mark.parametrize("network", [3], indirect=True)
+async def test_empty_replica_adopts_the_average_of_a_peer(network, tmp_path, monkeypatch):
+    def read_items(replica_id):
+        directory = network.get_data_directory(replica_id).average_directory
+        return asyncio.to_thread(replica_averages.read_average_index, directory)
+
+    for replica_id in range(3):
+        items = await wait_until(partial(read_items, replica_id), lambda items: len(items) == 2)
+    async with serve_archive(tmp_path / "store", monkeypatch) as stores:
+        await archive_versions(network.operator, stores, keep_count=1)
+    await network.replicas.replace_disk(0)  # The archive is unreachable, so it cannot replay.
+    await wait_until(partial(read_items, 0), lambda adopted: adopted == items[-1:])
+    path = f"/v1/averages/{items[-1].average_hash}"
+    assert (await network.fetch_raw(0, path)).body == (await network.fetch_raw(1, path)).body
+
+
+async def test_old_checkpoints_are_spaced_by_bytes(network, monkeypatch):
+    monkeypatch.setattr(rebuilder, "_DENSE_VERSION_COUNT", 3)
+    monkeypatch.setattr(rebuilder, "get_retention_interval", lambda genesis: 4)
+    monkeypatch.setattr(checkpoint_manager, "_RESCAN_INTERVAL_S", 0)
+    await network.replicas.stop_replica(0)
+    network.replicas.start_replica(0)
+    for _ in range(6):
+        await network.pay_turn(network.holders[-1])
+    network.versions = await network.client.get_versions(0)
+    await wait_for_files(network, 0, range(12), checkpoints=(4, 8, 10))
+    await network.check_weights(0)

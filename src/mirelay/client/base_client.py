@@ -129,6 +129,7 @@ class BaseClient:
                 await self._store_announced_replacements()
         finally:
             await self._transport.connections.close()
+            await self.mirrors.close()
             await self._history.close_marker()
 
     async def _store_announced_replacements(self) -> None:

@@ -8,7 +8,7 @@ import os
 import ssl
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from http import HTTPStatus
 from pathlib import Path
@@ -57,6 +57,7 @@ def create_mirror_session() -> aiohttp.ClientSession:
     return aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(ssl=_create_tls_context(path) if path else True),
         timeout=aiohttp.ClientTimeout(),
+        cookie_jar=aiohttp.DummyCookieJar(),
         auto_decompress=False,
         skip_auto_headers=(hdrs.ACCEPT_ENCODING,),
     )
@@ -147,7 +148,38 @@ class MirrorSet:
         self.is_bypassed = False  # By `fetch_file`, for a process that fills the mirrors.
         self._unreachable_urls: set[str] = set()
         self._downlink = downlink
+        self._session: aiohttp.ClientSession | None = None
         self._retry_times: dict[str, float] = {}  # By URL.
+
+    async def close(self) -> None:
+        if self._session is not None:
+            await self._session.close()
+
+    def _get_session(self) -> aiohttp.ClientSession:
+        """A newcomer downloads dozens of segments, and a handshake takes longer than one."""
+        if self._session is None or self._session.closed:
+            self._session = create_mirror_session()
+        return self._session
+
+    def _iterate_available_urls(self) -> Iterator[str]:
+        for url, retry_time in list(self._retry_times.items()):
+            if time.monotonic() >= retry_time and not self.is_bypassed:
+                yield url
+
+    async def has_file(self, key: str) -> bool:
+        """Return whether a mirror claims to have it."""
+        for url in self._iterate_available_urls():
+            try:
+                async with (
+                    asyncio.timeout(MIRROR_TIMEOUT_S),
+                    self._get_session().head(f"{url}/{key}", proxy=find_proxy(url)) as response,
+                ):
+                    if response.status == HTTPStatus.OK:
+                        return True
+            except (TimeoutError, aiohttp.ClientError, ProxySettingError):
+                _logger.info("Skipping the mirror %s for %d s.", url, _RETRY_DELAY_S)
+                self._retry_times[url] = time.monotonic() + _RETRY_DELAY_S
+        return False
 
     def update_urls(self, network: NetworkDescription) -> None:
         stores = (item.urls for item in (network.archive_policy, network.archive) if item)
@@ -158,9 +190,8 @@ class MirrorSet:
         self, key: str, path: Path, size_bytes: int, read_verified: Callable[[Path], T]
     ) -> T | None:
         """Complete `path`, or return None and leave what has arrived for the replicas to resume."""
-        for url, retry_time in list(self._retry_times.items()):
-            if (start_time := time.monotonic()) < retry_time or self.is_bypassed:
-                continue
+        for url in self._iterate_available_urls():
+            start_time = time.monotonic()
             try:
                 return await self._fetch_url(
                     f"{url}/{key}", path, size_bytes, read_verified, MIRROR_TIMEOUT_S
@@ -230,16 +261,15 @@ class MirrorSet:
         allows_redirects: bool = False,
     ) -> T:
         is_resumed = (await asyncio.to_thread(path.stat)).st_size > 0
-        async with create_mirror_session() as session:
-            await append_from_url(
-                session,
-                url,
-                path,
-                size_bytes,
-                timeout_s=timeout_s,
-                downlink=self._downlink,
-                allows_redirects=allows_redirects,
-            )
+        await append_from_url(
+            self._get_session(),
+            url,
+            path,
+            size_bytes,
+            timeout_s=timeout_s,
+            downlink=self._downlink,
+            allows_redirects=allows_redirects,
+        )
         try:
             return await asyncio.to_thread(read_verified, path)
         except ValueError:

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from mirelay.client.errors import InvalidResponseError, NetworkUnavailableError
 from mirelay.client.frozen_blobs import fetch_frozen_tensors, repair_frozen_blobs
+from mirelay.client.mirrors import get_weights_key
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.next_segment import NextSegments
 from mirelay.client.transfers import (
@@ -34,6 +35,7 @@ from mirelay.weights.segment import apply_segments
 
 _RECORD_PAGE_SIZE = 4 * SNAPSHOT_INTERVAL
 _MAX_RECORD_COUNT = 2 * _RECORD_PAGE_SIZE
+_MIRROR_LAG_COUNT = 2  # A mirror may lack the head and that many of its ancestors.
 _LOCAL_READ_COST = 0.1  # Of reading and decoding a local byte, relative to downloading it.
 # The size limit of the directory, in snapshots: by default, and at least.
 MAX_DISK_SNAPSHOT_COUNT = 4
@@ -173,10 +175,13 @@ class WeightsSynchronizer:
             if archive and base.version < archive.version_count <= version:
                 lineage = self._exclude_archived_versions(version, lineage, archive.version_count)
                 base_index = await self._select_base(lineage)
+        base_index = await self._prefer_mirrored_snapshot(lineage, base_index)
         base = lineage[base_index]
         await self._plan_downloads(lineage[: base_index + 1])
         # A client that follows the head would only wait for a mirror, which lags behind it.
-        is_mirrored = base.weights_hash not in self._cache
+        mirrored_stop = (
+            version - _MIRROR_LAG_COUNT if base.weights_hash in self._cache else math.inf
+        )
         if base.weights_hash in self._cache:
             weights = self._cache[base.weights_hash]  # `add_weights` can evict it during an await.
             await self._evict_files({})
@@ -184,7 +189,7 @@ class WeightsSynchronizer:
         else:
             weights = await self._download_snapshot(base)
         parent = base
-        downloads = self._iterate_segments(lineage[:base_index][::-1], is_mirrored)
+        downloads = self._iterate_segments(lineage[:base_index][::-1], mirrored_stop)
         async with contextlib.aclosing(downloads):
             async for record, segments in downloads:
                 await asyncio.to_thread(
@@ -206,12 +211,27 @@ class WeightsSynchronizer:
             )
         return weights
 
+    async def _prefer_mirrored_snapshot(self, lineage: list[Version], index: int) -> int:
+        """Until a mirror has the newest snapshot, each replica would have to build and send it."""
+        base, mirrors = lineage[index], self._client.mirrors
+        if (
+            index + SNAPSHOT_INTERVAL < len(lineage)
+            and base.weights_hash not in self._cache
+            and not count_stored_bytes(self._get_snapshot_path(base))
+            and not await mirrors.has_file(get_weights_key(base))
+            and await mirrors.has_file(get_weights_key(lineage[index + SNAPSHOT_INTERVAL]))
+        ):
+            return index + SNAPSHOT_INTERVAL
+        return index
+
     async def _iterate_segments(
-        self, records: list[Version], is_mirrored: bool
+        self, records: list[Version], mirrored_stop: float
     ) -> AsyncGenerator[tuple[Version, list[bytes]], None]:
         """The next download runs while the caller decodes, also after the last of `records`."""
         downloads = (
-            asyncio.create_task(self._download_segments(item.version, item.segments, is_mirrored))
+            asyncio.create_task(
+                self._download_segments(item.version, item.segments, item.version < mirrored_stop)
+            )
             for item in records
         )
         download = next(downloads, None)

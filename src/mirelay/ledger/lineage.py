@@ -40,14 +40,14 @@ def get_base_version(record: Version) -> int | None:
     return record.parent_version if record.restored_version is None else record.restored_version
 
 
-def is_checkpoint(record: Version) -> bool:
-    """Return whether replicas and archives keep the full weights of `record`.
+def is_checkpoint(record: Version, interval: int | None = None) -> bool:
+    """Return whether replicas and archives store the full weights of `record`.
 
-    Every chain of base versions reaches one in fewer than `CHECKPOINT_INTERVAL` steps, because
-    a restore that leaves its interval is one too.
+    Every chain of base versions reaches one in fewer than `interval` steps, because a restore that
+    leaves its interval is one too. The default is `CHECKPOINT_INTERVAL`.
     """
-    base = get_base_version(record)
-    return base is None or base // CHECKPOINT_INTERVAL < record.version // CHECKPOINT_INTERVAL
+    base, interval = get_base_version(record), interval or CHECKPOINT_INTERVAL
+    return base is None or base // interval < record.version // interval
 
 
 def is_base_checkpoint(record: Version, archived_count: int) -> bool:

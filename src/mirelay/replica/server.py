@@ -150,8 +150,10 @@ async def run_replica(config: ReplicaConfig, *, is_loss_accepted: bool = False) 
         rebuilder = VersionRebuilder(
             blobs, snapshots, SnapshotCache(directory.checkpoint_directory), replay_process
         )
-        checkpoint_manager = CheckpointManager(core, rebuilder, session)
-        averages = AverageStore(directory.average_directory, rebuilder, replay_process)
+        averages = AverageStore(
+            core, directory.average_directory, rebuilder, replay_process, session
+        )
+        checkpoint_manager = CheckpointManager(core, rebuilder, averages, session)
         quotas = Quotas()
         files = ServedFiles(runtime, blobs, rebuilder, repair, quotas)
         state_descriptor = stack.enter_context(create_state_file())
@@ -198,7 +200,7 @@ async def run_replica(config: ReplicaConfig, *, is_loss_accepted: bool = False) 
             PublicProbe(core, session).run_probes(),
             archive.run(),
             TransferReceiver(runtime, staging, blobs, session).run(),
-            averages.run(core),
+            averages.run(),
             remove_loss_after_recovery(directory, core.node),
             configuration_file.follow_changes(runtime, counter),
             step_down_at_expiry(core, get_expiry_s(config.certificate_file.read_bytes())),

@@ -60,6 +60,7 @@ def format_health(health: NetworkHealth, findings: Sequence[Finding]) -> Iterato
             "  It was added, and votes once it runs and has copied everything. To cancel that, "
             f"run `mirelay network remove replica {learner.replica_id}`."
         )
+    yield from _format_disks(health)
     if (scheduler := health.scheduler) is not None:
         for validator in scheduler.validators:
             yield f"validator {validator.index}: {'online' if validator.is_online else 'offline'}"
@@ -82,6 +83,18 @@ def format_health(health: NetworkHealth, findings: Sequence[Finding]) -> Iterato
     yield ""
     for name, amount in msgspec.structs.asdict(status.books).items():
         yield f"{name:<18}{amount:>16,}"
+
+
+def _format_disks(health: NetworkHealth) -> Iterator[str]:
+    sizes = [item.status.free_disk_bytes for item in health.replicas if item.status]
+    free_bytes = min((size for size in sizes if size is not None), default=None)
+    if (disks := health.disks) and disks.daily_bytes and free_bytes is not None:
+        policy = "an" if disks.has_policy else "no"
+        yield (
+            f"disks: the fullest lasts {free_bytes / disks.daily_bytes:,.1f} days at "
+            f"{format_size(disks.daily_bytes)} a day, with {policy} archive policy; "
+            f"{disks.archived_count} versions are archived"
+        )
 
 
 def _format_replica(replica: ReplicaHealth) -> Iterator[str]:

@@ -9,6 +9,7 @@ from mirelay.client.checkpoint_file import CheckpointFile
 from mirelay.client.generation_file import GenerationFile
 from mirelay.client.overviews import fetch_conclusive_result
 from mirelay.operator.genesis.estimates import compute_daily_turn_count
+from mirelay.operator.monitoring.disk_forecast import DiskForecast
 from mirelay.operator.monitoring.health import (
     LAG_REMEDY,
     NetworkHealth,
@@ -91,6 +92,10 @@ def list_findings(health: NetworkHealth, wall_time_s: float) -> list[Finding]:
     if health.network is not None:
         findings += _check_pool(health.network)
         findings += _check_pay(health.network.pay)
+    if health.disks is not None and (count := health.disks.overdue_count):
+        cause = f"The archive is at least {count:,} versions behind its policy."
+        remedy = "Start `mirelay mirror run`. If it runs, its log names the store that fails."
+        findings.append(Finding("archive_lagging", False, cause, remedy))
     if health.scheduler is not None:
         findings += _check_validators(health.scheduler, wall_time_s)
     return sorted(findings, key=lambda finding: not finding.is_blocking)
@@ -167,7 +172,9 @@ def _check_replicas(health: NetworkHealth, wall_time_s: float) -> Iterator[Findi
                 )
                 yield Finding("replacement_lost", False, cause, remedy)
             if health.network is not None:
-                yield from _check_disk(name, replica.status.free_disk_bytes, health.network)
+                yield from _check_disk(
+                    name, replica.status.free_disk_bytes, health.network, health.disks
+                )
         elif replica.has_lost_successor:
             cause = (
                 f"{name}'s peers refuse it, because they have met a successor whose replacement is "
@@ -192,11 +199,16 @@ def _check_certificate(name: str, expiry_s: int | None, wall_time_s: float) -> I
         yield Finding(code, False, f"{name}'s certificate is valid until {expiry}.", _RENEWAL)
 
 
-def _check_disk(name: str, free_bytes: int | None, status: NetworkStatus) -> Iterator[Finding]:
+def _check_disk(
+    name: str, free_bytes: int | None, status: NetworkStatus, disks: DiskForecast | None
+) -> Iterator[Finding]:
     if free_bytes is None:
         return
     turn_count = free_bytes // status.parameters.max_upload_bytes
-    if turn_count < compute_daily_turn_count(status.parameters):
+    daily_bytes = compute_daily_turn_count(status.parameters) * status.parameters.max_upload_bytes
+    if disks is not None and disks.has_policy:
+        daily_bytes = disks.daily_bytes
+    if free_bytes < daily_bytes or not turn_count:
         yield Finding(
             "disk_low" if turn_count else "disk_full",
             False,  # A minority with full disks stops nothing, and a majority is `no_majority`.

@@ -11,6 +11,7 @@ from mirelay.client.checkpoint_file import CheckpointFile, CheckpointFileError
 from mirelay.client.errors import HistoryDivergedError, NetworkUnavailableError
 from mirelay.client.generation_file import GenerationFile
 from mirelay.client.network_client import NetworkClient
+from mirelay.operator.monitoring.disk_forecast import DiskForecast, fetch_disk_forecast
 from mirelay.protocol.api import NetworkStatus, RecoveryState, ReplicaStatus, SchedulerStatus
 from mirelay.protocol.entries import compute_entry_hash
 from mirelay.protocol.errors import RequestError
@@ -74,6 +75,7 @@ class NetworkHealth(msgspec.Struct, frozen=True):
     scheduler: SchedulerStatus | None  # None without a leader.
     divergence: Divergence | None = None
     learner: ReplicaHealth | None = None  # A replica that was added, and does not vote yet.
+    disks: DiskForecast | None = None
 
     @property
     def is_healthy(self) -> bool:
@@ -101,13 +103,14 @@ async def fetch_network_health(
         replicas, learner = await _fetch_members_health(client, invite)
         statuses = [item.status for item in replicas if item.status and item.status.is_serving]
         divergence = await find_divergence(client, statuses)
-        network = scheduler = None
+        network = scheduler = disks = None
         with contextlib.suppress(NetworkUnavailableError, RequestError):
             if leaders := [status for status in statuses if status.is_leader]:
                 leader = max(leaders, key=lambda status: status.term)
                 scheduler = await client.get_scheduler_status(leader.replica_id)
 
     async def fetch_newest_status(file: CheckpointFile | None) -> NetworkStatus:
+        nonlocal disks
         async with NetworkClient(
             invite,
             min_index=max(status.applied_index for status in statuses),
@@ -115,7 +118,10 @@ async def fetch_network_health(
             generation_file=generation_file,
             timeout_s=_LEDGER_TIMEOUT_S,
         ) as reader:
-            return await reader.get_status()
+            status = await reader.get_status()
+            with contextlib.suppress(NetworkUnavailableError, RequestError):
+                disks = await fetch_disk_forecast(reader, status)
+            return status
 
     with contextlib.suppress(NetworkUnavailableError):
         if statuses:
@@ -127,7 +133,7 @@ async def fetch_network_health(
             except (HistoryDivergedError, CheckpointFileError, OSError):
                 network = await fetch_newest_status(None)
     return NetworkHealth(
-        replicas, network, find_ledger_stop(replicas), scheduler, divergence, learner
+        replicas, network, find_ledger_stop(replicas), scheduler, divergence, learner, disks
     )
 
 

@@ -15,6 +15,7 @@ from mirelay.client.public_errors import describe_public_error
 from mirelay.ledger.lineage import is_base_checkpoint
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.records import Version
+from mirelay.replica.blobs.averages import AverageStore
 from mirelay.replica.blobs.rebuilder import (
     REBUILD_ERRORS,
     ArchiveRequiredError,
@@ -46,10 +47,15 @@ class CheckpointManager:
     """
 
     def __init__(
-        self, core: ReplicaCore, rebuilder: VersionRebuilder, session: aiohttp.ClientSession
+        self,
+        core: ReplicaCore,
+        rebuilder: VersionRebuilder,
+        averages: AverageStore,
+        session: aiohttp.ClientSession,
     ) -> None:
         self._core = core
         self._rebuilder = rebuilder
+        self._averages = averages
         self._session = session
         self._first_version = 0  # Of the last complete scan.
         self._next_version = 0
@@ -181,6 +187,8 @@ class CheckpointManager:
 
     async def _write_checkpoint(self, state: LedgerState, version: Version) -> None:
         """Use local files, else a peer's copy, else the archive, which may be slow."""
+        if not is_base_checkpoint(version, state.archived_count):
+            await self._averages.add_average_at(state, version)
         with contextlib.suppress(ArchiveRequiredError, BlobUnavailableError):
             await self._rebuilder.write_local_version(state, version.version)
             return

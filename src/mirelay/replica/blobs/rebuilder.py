@@ -17,7 +17,12 @@ import aiohttp
 
 from mirelay.client import mirrors
 from mirelay.client.transfers import count_stored_bytes, read_verified_blob
-from mirelay.ledger.lineage import get_base_version, is_checkpoint
+from mirelay.ledger.lineage import (
+    get_base_version,
+    get_retention_interval,
+    is_base_checkpoint,
+    is_checkpoint,
+)
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.api import NO_TURN_ID
 from mirelay.protocol.records import Archive, Version
@@ -33,6 +38,7 @@ REBUILD_ERRORS = (BlobUnavailableError, MemoryError, OSError, ValueError)
 _DOWNLOAD_TIMEOUT_S = 10.0
 _MIN_SLOW_ATTEMPT_BYTES = 4 * 1024 * 1024  # A source that times out with fewer is left for another.
 _SCAN_BATCH_LENGTH = 64
+_DENSE_VERSION_COUNT = 384  # Exports and validators read these, so all their checkpoints stay.
 _LOG_RESERVE_BYTES = 8 * 1024 * 1024  # A failed write of the log ends the replica.
 
 
@@ -292,7 +298,7 @@ class VersionRebuilder:
         try:
             for is_resumed in (True, False) if partial_path else (False,):
                 await require_free_space(path.parent, size_bytes - count_stored_bytes(path))
-                await _complete_file(session, url, path, size_bytes, timeout_s)
+                await complete_file(session, url, path, size_bytes, timeout_s)
                 async with self._verification_lock:
                     if await self._verify_weights(path, version.weights_hash):
                         break
@@ -327,7 +333,7 @@ class VersionRebuilder:
             url = f"{base_url}/{key}"
             await _delete_file(path)  # The other store may have sent wrong bytes.
             async with mirrors.create_mirror_session() as session:
-                await _complete_file(session, url, path, max_bytes, _DOWNLOAD_TIMEOUT_S)
+                await complete_file(session, url, path, max_bytes, _DOWNLOAD_TIMEOUT_S)
             try:
                 await asyncio.to_thread(read_verified_blob, blob_hash, path)
             except ValueError as error:
@@ -356,7 +362,7 @@ async def require_free_space(directory: Path, size_bytes: int) -> None:
         )
 
 
-async def _complete_file(
+async def complete_file(
     session: aiohttp.ClientSession, url: str, path: Path, max_bytes: int, timeout_s: float
 ) -> None:
     """Resume an interrupted download for as long as it makes progress, but leave a trickle."""
@@ -380,4 +386,10 @@ async def _delete_file(path: Path | None) -> None:
 
 def is_kept_checkpoint(state: LedgerState, version: Version) -> bool:
     """Version 0 needs none, because it is a blob."""
-    return version.version >= max(state.archived_count, 1) and is_checkpoint(version)
+    if version.version < max(state.archived_count, 1) or not is_checkpoint(version):
+        return False
+    return (
+        state.head.version - version.version < _DENSE_VERSION_COUNT
+        or is_checkpoint(version, get_retention_interval(state.genesis))
+        or is_base_checkpoint(version, state.archived_count)
+    )

@@ -65,8 +65,12 @@ def replay_average(
     parent_path: Path,
     records: Sequence[Version],
     turns: Sequence[TurnFiles],
+    checkpoint_path: Path | None,
 ) -> StoredAverage:
-    """Add `records` to `base`, or to the weights of their parent. Averages are in `directory`."""
+    """Add `records` to `base`, or to the weights of their parent. Averages are in `directory`.
+
+    `checkpoint_path` receives the weights of the last record.
+    """
     weights = load_weights(parent_path)
     if base is None:
         average = LineageAverage(weights.copy())
@@ -78,7 +82,10 @@ def replay_average(
         parent = weights if record.inverted_version is None else weights.copy()
         _apply_turn(weights, turn)
         average.add_version(record, parent, weights)
-    if (actual_hash := weights.compute_hash()) != (last := records[-1]).weights_hash:
+    last = records[-1]
+    if checkpoint_path is not None:
+        write_snapshot(checkpoint_path, weights, last.weights_hash)
+    elif (actual_hash := weights.compute_hash()) != last.weights_hash:
         raise ValueError(f"weights have hash {actual_hash}, expected {last.weights_hash}")
     average_hash = average.weights.compute_hash()
     write_snapshot(get_snapshot_path(directory, average_hash), average.weights, average_hash)

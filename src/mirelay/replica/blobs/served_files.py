@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import os
 import time
 from collections import OrderedDict
@@ -87,6 +88,7 @@ class ServedFiles:
         self._scrubber = repair.scrubber
         self._quotas = quotas
         self._verified_files = _VerifiedFiles()
+        self._requested_version = -math.inf  # Of the last recent snapshot that a client requested.
         # Each leaves at most one operation with a quota ahead of one without.
         self._limited_verification_lock = asyncio.Lock()
         self._limited_rebuild_lock = asyncio.Lock()
@@ -136,8 +138,8 @@ class ServedFiles:
     ) -> FileRange:
         """A rebuild counts against the quotas of `quota_key`, unless newcomers need the version."""
         record = state.versions[version]
-        if version == _get_recent_version(state):
-            quota_key = None
+        if version == _get_recent_version(state) and quota_key is not None:
+            quota_key, self._requested_version = None, version
         try:
             file = (
                 self._find_verified_snapshot(record)
@@ -202,13 +204,16 @@ class ServedFiles:
                     rebuild_time.charge_quota(quota_key, time.monotonic() - start_time)
 
     async def keep_recent_snapshot(self) -> None:
-        """Keep the snapshot that newcomers start from ready, in the background."""
+        """Keep the snapshot that newcomers start from ready, unless they get it from mirrors."""
         while True:
             await asyncio.sleep(_SNAPSHOT_CHECK_INTERVAL_S)
             if not self._core.is_serving:
                 continue
             state = self._core.get_ledger().state
             version = _get_recent_version(state)
+            has_mirror = state.mirror_urls or state.archive_policy
+            if has_mirror and version > self._requested_version + SNAPSHOT_INTERVAL:
+                continue
             if self._rebuilder.find_path(state.versions[version]) is None:
                 try:
                     await self.get_version_file(state, version)
