@@ -41,7 +41,7 @@ async def _observe_replica(invite, replica_id, ledger_index):
     single_invite = replace(invite, urls=(invite.urls[replica_id],))
     weights = create_stub_model(ROW_COUNT).weights
     entry_hashes, weights_hashes = [], [weights.compute_hash()]
-    async with NetworkClient(single_invite, min_index=ledger_index) as client:
+    async with NetworkClient(single_invite, min_index=ledger_index, has_fixed_urls=True) as client:
         try:
             while len(entry_hashes) < ledger_index:
                 page = await client.get_ledger(len(entry_hashes) + 1)

@@ -2,7 +2,9 @@
 
 from collections import defaultdict
 
+from mirelay.consensus.configuration import Configuration
 from mirelay.consensus.messages import AppendReply, Request, VoteReply, VoteRequest
+from tests.consensus.configurations import read_configuration
 from tests.consensus.memory_log_store import MemoryLogStore
 
 
@@ -10,6 +12,10 @@ class ViolationError(AssertionError):
     def __init__(self, kind, detail):
         super().__init__(f"{kind}: {detail}")
         self.kind = kind
+
+
+def is_majority(replica_ids, voter_ids):
+    return 2 * len(replica_ids.intersection(voter_ids)) > len(voter_ids)
 
 
 def read_entries(node, start_index, stop_index):
@@ -42,7 +48,9 @@ class Checker:
     def __init__(self, replica_count, genesis_entry):
         self.majority = replica_count // 2 + 1
         self.history = [genesis_entry]
+        self.configurations = [Configuration(0, tuple(range(replica_count)))]  # Of `history`.
         self.leaders = {}
+        self._leader_voters = defaultdict(set)  # By term, each set of voters that its leader had.
         self.transfer_terms = set()
         # The term in which each prefix length of `history` was first seen committed.
         self._commit_terms = {1: 1}
@@ -53,6 +61,9 @@ class Checker:
     def record_write(self, replica_id, write):
         for entry in write.entries:
             self._writers[entry].add(replica_id)
+
+    def has_stored(self, replica_id, entry):
+        return replica_id in self._writers[entry]
 
     def record_rollback(self, process):
         """The restored process's commits are compared with the history again, from entry 1."""
@@ -87,13 +98,24 @@ class Checker:
             raise ViolationError("lost_entry", f"commit index {checked_index} was not retained")
         for entry in read_entries(node, checked_index + 1, node.commit_index + 1):
             if entry.index > len(self.history):
-                if len(self._writers[entry]) < self.majority:
-                    raise ViolationError("not_durable", f"only a minority has stored {entry}")
-                self.history.append(entry)
+                self._append_to_history(node, entry)
                 self._commit_terms[entry.index] = node.term
             elif entry != self.history[entry.index - 1]:
                 raise ViolationError("lost_entry", f"{entry} replaces a committed entry")
         self._checked_indexes[process.boot_nonce] = node.commit_index
+
+    def _append_to_history(self, node, entry):
+        """A later change in the leader's log already applies to the commit of `entry`."""
+        configuration = read_configuration(self.configurations[-1], entry)
+        voter_sets = (configuration.voter_ids, node.configuration.voter_ids)
+        if not any(is_majority(self._writers[entry], voter_ids) for voter_ids in voter_sets):
+            raise ViolationError("not_durable", f"only a minority has stored {entry}")
+        self.history.append(entry)
+        if configuration != self.configurations[-1]:
+            self.configurations.append(configuration)
+            for earlier in self.history[1:]:
+                if not is_majority(self._writers[earlier], node.configuration.voter_ids):
+                    raise ViolationError("not_durable", f"{configuration} lacks {earlier}")
 
     def _check_leader(self, process):
         node = process.node
@@ -104,8 +126,10 @@ class Checker:
                 raise ViolationError("lost_entry", f"leader of term {node.term} lacks a commit")
         if self.leaders[node.term] != process.boot_nonce:
             raise ViolationError("two_leaders", f"term {node.term}")
-        times = self._request_times[process.boot_nonce, node.term].values()
-        if 1 + sum(time >= node.quorum_contact_ms for time in times) < self.majority:
+        times = self._request_times[process.boot_nonce, node.term]
+        contact_ids = {node.replica_id, *(i for i in times if times[i] >= node.quorum_contact_ms)}
+        (voter_sets := self._leader_voters[node.term]).add(node.configuration.voter_ids)
+        if not any(is_majority(contact_ids, voter_ids) for voter_ids in voter_sets):
             raise ViolationError("false_contact", f"no majority at {node.quorum_contact_ms} ms")
 
     def _check_limit(self, process, messages):

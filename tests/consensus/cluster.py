@@ -9,12 +9,14 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from mirelay.consensus.configuration import ConfigurationHistory, find_configuration_loss
 from mirelay.consensus.errors import RollbackError
 from mirelay.consensus.log import LogLoss, WriteId, create_genesis_write
 from mirelay.consensus.messages import AppendRequest, TransferRequest
 from mirelay.consensus.node import RaftConfig, RaftNode
 from mirelay.consensus.write_counter import is_state_current
 from tests.consensus.checker import Checker, GuardedLogStore, ViolationError, read_entries
+from tests.consensus.configurations import read_configuration
 
 GENESIS_WRITE = create_genesis_write(b"genesis")
 BLOB_PREFIX = b"blob"
@@ -38,6 +40,8 @@ class Machine:
     write_delay_ms: int = 1
     fetch_delay_ms: int = 1
     log_loss: LogLoss | None = None
+    # The index and term of the last committed configuration, kept outside the data directory.
+    configuration_record: tuple[int, int] = (0, 0)
     is_disk_frozen: bool = False  # No log write completes.
 
 
@@ -52,9 +56,13 @@ class Process:
         self.resume_ms = 0
         clock_offset_ms = cluster.random.randrange(100_000)
         self._fetching = set()
+        self._recorded_index = machine.configuration_record[0]
         self._transfer_deadline_ms = 0
         hard_state = machine.store.load_hard_state()
-        is_trusted = is_state_current(hard_state, machine.counter)
+        configurations = ConfigurationHistory(cluster.checker.configurations[0], read_configuration)
+        configurations.record_log(machine.store, 1)
+        configuration_loss = find_configuration_loss(machine.store, *machine.configuration_record)
+        is_trusted = is_state_current(hard_state, machine.counter) and not configuration_loss
         if not is_trusted:
             machine.counter = None
         if not is_trusted or machine.clock is None:
@@ -70,7 +78,8 @@ class Process:
             is_disk_trusted=is_trusted,
             random=cluster.random,
             now_ms=self.now_ms,
-            log_loss=machine.log_loss,
+            log_loss=machine.log_loss or configuration_loss,
+            configurations=configurations,
             clock_id=clock_id,
             is_restored=is_restored,
             get_wall_time_ms=lambda: cluster.get_wall_time_ms(),
@@ -112,6 +121,10 @@ class Process:
             if samples := node.peer_clocks.take_samples(self.now_ms):
                 self.machine.peer_clocks = samples
             cluster.damaged_ids.discard(self.replica_id)
+            index = node.get_configuration(node.commit_index).index
+            if index > self._recorded_index:
+                self._recorded_index, term = index, node.get_entries(index, index + 1)[0].term
+                self._schedule_step(self.machine.write_delay_ms, self._save_record, index, term)
         else:
             self.machine.counter = None
         messages = node.take_messages()
@@ -159,8 +172,11 @@ class Process:
 
         return restore_snapshot
 
-    def transfer_leadership(self, successor_id):
+    def record_transfer_deadline(self):
         self._transfer_deadline_ms = self.now_ms + 3 * self._config.election_timeout_ms
+
+    def transfer_leadership(self, successor_id):
+        self.record_transfer_deadline()
         self.node.transfer_leadership(successor_id)
 
     def update_limit(self):
@@ -168,6 +184,9 @@ class Process:
         self.limit = missing[0].index - 1 if missing else None
         self.node.set_acknowledgment_limit(self.limit)
         self._fetch_blobs(missing)
+
+    def _save_record(self, index, term):
+        self.machine.configuration_record = max(self.machine.configuration_record, (index, term))
 
     def _find_missing_blobs(self, entries):
         blobs = self.machine.blobs
@@ -230,6 +249,16 @@ class Cluster:
             self.machines[replica_id].store.write(GENESIS_WRITE)
             self.start_replica(replica_id)
 
+    def add_replica(self):
+        """Start a replica with the next id on an empty disk, and return that id."""
+        replica_id = len(self.machines)
+        self.machines.append(Machine())
+        self.processes.append(None)
+        self.replica_ids = range(replica_id + 1)
+        self.damaged_ids.add(replica_id)
+        self.start_replica(replica_id)
+        return replica_id
+
     def get_node(self, replica_id):
         return self.processes[replica_id].node
 
@@ -262,11 +291,13 @@ class Cluster:
         return max(leaders, key=lambda process: process.node.term, default=None)
 
     def has_converged(self):
-        """Whether all running replicas are ACTIVE and have committed the leader's whole log."""
+        """Whether all running members are ACTIVE and have committed the leader's whole log."""
         leader = self.find_ready_leader()
         return leader is not None and all(
             process.node.is_active and process.node.commit_index == leader.node.last_index
             for process in self.get_running_processes()
+            if process.replica_id in leader.node.configuration.voter_ids
+            or process.replica_id == leader.node.configuration.learner_id
         )
 
     def wait_for_convergence(self):

@@ -123,7 +123,51 @@ class UnboundedTransferNode(RaftNode):
             self._leader.transfer.deadline_ms = math.inf
 
 
+class ChangeBeforeCommitNode(RaftNode):
+    """Changes the voters before it has committed an entry of its term."""
+
+    @property
+    def can_change_configuration(self):
+        return self.is_leader and self.configuration.index <= self.commit_index
+
+
+class OverlappingChangesNode(RaftNode):
+    """Changes the voters before the previous change is committed."""
+
+    @property
+    def can_change_configuration(self):
+        return self.is_ready_leader
+
+
+class CountedLearnerNode(RaftNode):
+    """Counts the learner's replies toward a quorum."""
+
+    def _become_leader(self, quorum_contact_ms, **options):
+        super()._become_leader(quorum_contact_ms, **options)
+        leader, state = self._leader, self._state
+        leader.list_replies = lambda: list(filter(None, map(leader.find_reply, state.follower_ids)))
+
+
+class EarlyPromotionNode(RaftNode):
+    """Calls every follower current."""
+
+    def is_follower_current(self, peer_id):
+        return True
+
+
+class NoConfigurationRecordNode(RaftNode):
+    """Ignores that its log lacks the last change of the voters."""
+
+    def __init__(self, *arguments, **options):
+        super().__init__(*arguments, **options | {"log_loss": None})
+
+
 MUTANTS = {
+    "change_before_commit": ChangeBeforeCommitNode,
+    "overlapping_changes": OverlappingChangesNode,
+    "counted_learner": CountedLearnerNode,
+    "early_promotion": EarlyPromotionNode,
+    "no_configuration_record": NoConfigurationRecordNode,
     "plain_raft": PlainRaftNode,
     "no_rejoin": NoRejoinNode,
     "no_nonce_vector": NoNonceVectorNode,

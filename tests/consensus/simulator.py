@@ -28,9 +28,9 @@ ELECTION_TIMEOUT_MS = 300
 class Simulation:
     """The seed also selects the cluster size, the network's quality and the mix of faults."""
 
-    def __init__(self, seed, node_type=RaftNode):
+    def __init__(self, seed, node_type=RaftNode, replica_count=None):
         self.cluster = cluster = Cluster(
-            1 if seed % 50 == 49 else (3, 5)[seed % 2],
+            replica_count or (1 if seed % 50 == 49 else (3, 5)[seed % 2]),
             seed=seed,
             node_type=node_type,
             tick_interval_ms=50,
@@ -105,7 +105,7 @@ class Simulation:
 
     def inject_disk_loss(self, replica_id):
         cluster = self.cluster
-        if len(cluster.damaged_ids | {replica_id}) >= cluster.checker.majority:
+        if not self._can_lose_disk(replica_id):
             return
         # A restore sometimes uses the backup of another replica.
         owner_id = replica_id if self.random.random() < 0.9 else self._draw_replica_id()
@@ -157,6 +157,9 @@ class Simulation:
         """Without this, most schedules spend the whole fault phase with no quorum."""
         self.cluster.heal_network()
         self._run_while(lambda: not self.cluster.has_converged())
+
+    def _can_lose_disk(self, replica_id):
+        return len(self.cluster.damaged_ids | {replica_id}) < self.cluster.checker.majority
 
     def _wait_for_new_leader(self):
         leaders = self.cluster.checker.leaders
@@ -212,8 +215,11 @@ class Simulation:
             return not any(machine.store.outstanding_write for machine in cluster.machines)
 
         cluster.run_until(has_progressed, HEALING_TIMEOUT_MS, step_ms=50)
-        for replica_id, machine in enumerate(cluster.machines):
-            if machine.store.get_entries(1, len(history) + 1, sys.maxsize) != history:
+        for replica_id in cluster.checker.configurations[-1].voter_ids:
+            if (
+                cluster.machines[replica_id].store.get_entries(1, len(history) + 1, sys.maxsize)
+                != history
+            ):
                 raise ViolationError("lost_entry", f"disk {replica_id} differs from the history")
 
 

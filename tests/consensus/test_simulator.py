@@ -30,6 +30,33 @@ def test_late_transfer_requests_expose_only_the_mutant():
     assert "stale_transfer" in list_kinds(MUTANTS["stale_transfer"])
 
 
+def test_member_changes_are_safe_and_end_with_progress():
+    totals = Counter()
+    for seed in range(100):
+        _, kind, description, statistics = run_seed(seed, schedule="member_changes")
+        assert kind is None, f"seed {seed} failed: {description}"
+        totals += statistics
+    for count in range(1, 5):
+        assert totals[f"changes_from_{count}_to_{count + 1}"] >= 5
+        assert totals[f"changes_from_{count + 1}_to_{count}"] >= 5
+    assert totals["old_or_empty_disks"] >= 100
+
+
+@pytest.mark.parametrize(
+    ("name", "expected_kind"),
+    [
+        ("change_before_commit", "lost_entry"),
+        ("overlapping_changes", "lost_entry"),
+        ("counted_learner", "not_durable"),
+        ("early_promotion", "early_promotion"),
+        ("no_configuration_record", "lost_entry"),
+    ],
+)
+def test_member_changes_expose_mutant(name, expected_kind):
+    results = (run_seed(seed, MUTANTS[name], "member_changes") for seed in range(400))
+    assert any(kind == expected_kind for _, kind, _, _ in results)
+
+
 def test_seed_determines_the_run():
     assert run_seed(3) == run_seed(3) != run_seed(4)
 

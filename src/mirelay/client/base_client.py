@@ -63,6 +63,7 @@ class BaseClient:
     certificates, and requires its confirmation if an earlier process could not complete that file.
     Without `has_majority_contact`, reads are unconfirmed, and requests and polls for a turn wait.
     Store the argument of `on_urls_changed` as `invite.urls`, to follow replaced replicas.
+    A client that `has_fixed_urls` follows no change of them, so it can observe a single one.
     Their old certificates are refused, with `generation_file` also after a restart.
     With `is_internal`, `invite.urls` are the mutual TLS ports and `ssl_context` holds the client
     certificate.
@@ -81,6 +82,7 @@ class BaseClient:
         timeout_s: float = DEFAULT_TIMEOUT_S,
         is_internal: bool = False,
         allows_unconfirmed_start: bool = False,
+        has_fixed_urls: bool = False,
     ) -> None:
         if not (replica_ids := list_replica_ids(invite.urls)):
             raise ValueError("The invite has no replica URLs.")
@@ -89,6 +91,7 @@ class BaseClient:
         self.link = Link()
         self.mirrors = MirrorSet(self.link.downlink)
         self._timeout_s = timeout_s
+        self._has_fixed_urls = has_fixed_urls
         self._has_checkpoint_file = checkpoint_file is not None
         # Until a majority has answered, reads are unconfirmed: their server may have a revoked key.
         # A validator asks all replicas anyway, and plain HTTP has no certificate to revoke.
@@ -292,7 +295,8 @@ class BaseClient:
             self.urls,
             has_checkpoint_file=self._has_checkpoint_file,
         )
-        self._membership.adopt_members(description, self._transport.urls)
+        urls = self._transport.urls
+        self._membership.adopt_members(description, list(urls) if self._has_fixed_urls else urls)
         if (replica_ids := list_replica_ids(self.urls)) != self.replica_ids:
             self._selector.set_replica_ids(replica_ids)
             self._download_rates = DownloadRates(replica_ids)

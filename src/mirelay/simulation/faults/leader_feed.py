@@ -29,6 +29,7 @@ async def follow_leader(testbed: Testbed, history: HistoryWriter) -> LedgerFeed:
                     ssl_context=get_observer_context(invite),
                     timeout_s=_TIMEOUT_S,
                     observer=ExchangeRecorder(history, f"harness-{index}"),
+                    has_fixed_urls=True,
                 )
             )
             for index, url in enumerate(invite.urls)

@@ -33,7 +33,7 @@ async def observe_replica(
     """Return None for a replica that is down, or that does not reach `ledger_index` in time."""
     # With one URL, the client cannot fail over to a replica that has what this one lacks.
     single_invite = msgspec.structs.replace(invite, urls=(invite.urls[replica_id],))
-    async with NetworkClient(single_invite, min_index=ledger_index) as client:
+    async with NetworkClient(single_invite, min_index=ledger_index, has_fixed_urls=True) as client:
         try:
             await client.get_replica_status(0)
             entry_hashes: list[str] = []
@@ -46,7 +46,7 @@ async def observe_replica(
             size_bytes = (await client.get_genesis()).weights.size_bytes
             timeout_s = DEFAULT_TIMEOUT_S + size_bytes / _MIN_REBUILD_BYTES_PER_S
             async with NetworkClient(
-                single_invite, min_index=ledger_index, timeout_s=timeout_s
+                single_invite, min_index=ledger_index, timeout_s=timeout_s, has_fixed_urls=True
             ) as weights_client:
                 weights_hashes = await _hash_versions(weights_client, versions, directory)
         except NetworkUnavailableError:
