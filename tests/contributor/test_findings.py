@@ -44,6 +44,20 @@ def test_link_verdicts_at_200_million_parameters(download_mbit_s, upload_mbit_s,
     assert findings.assess_upload(upload_mbit_s * MBIT_S, requirements).verdict is verdict
 
 
+@pytest.mark.parametrize(
+    ("chain_mbit_s", "download_mbit_s", "is_refused"),
+    [(15.6, 22, False), (15.6, 19, True), (4, 10, False), (30, 25, True)],
+)
+def test_download_must_outpace_the_chain_within_a_call(chain_mbit_s, download_mbit_s, is_refused):
+    manifest = Manifest((TensorSpec("weight", (5000, 5000), "float32", TensorRole.PARAMETER),))
+    terms = replace(TERMS, turn_duration_ms=20_000)
+    genesis = create_genesis(1, terms)
+    genesis = replace(genesis, weights=replace(genesis.weights, size_bytes=10**8))
+    requirements = LinkRequirements(genesis, terms, manifest, chain_mbit_s * MBIT_S)
+    finding = findings.assess_download(download_mbit_s * MBIT_S, requirements)
+    assert (finding.verdict is Verdict.FAILED) == is_refused
+
+
 def test_disk_limit_that_the_remedy_names_is_accepted(requirements):
     min_bytes, default_bytes = requirements.min_disk_bytes, requirements.compute_disk_bytes(None)
     finding = findings.assess_disk(default_bytes, min_bytes, available_bytes=3 * 10**9)

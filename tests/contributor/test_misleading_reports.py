@@ -69,5 +69,7 @@ async def test_paced_rate_is_the_share_beside_the_waiting_downloads(monkeypatch)
     [(120_000, findings.Verdict.WARNING), (8_000_000, findings.Verdict.FAILED)],
 )
 def test_download_fails_only_if_the_link_limits_it(paced_bytes_per_s, verdict):
-    requirements = SimpleNamespace(min_download_bytes_per_s=1_250_000, snapshot_bytes=800_000_000)
+    requirements = SimpleNamespace(
+        min_download_bytes_per_s=1_250_000, chain_bytes_per_s=10**6, snapshot_bytes=800_000_000
+    )
     assert findings.assess_download(100_000, requirements, paced_bytes_per_s).verdict is verdict

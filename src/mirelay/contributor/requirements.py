@@ -17,6 +17,7 @@ BYTES_PER_UNIT = {"GB": 10**9, "Mbit/s": 125_000}
 # The session's weights, two moments of its optimizer, its activations and the head.
 _RESIDENT_SNAPSHOT_COUNT = 5
 _LIBRARY_MEMORY_BYTES = 300_000_000
+_MIN_RATE_VERSION_COUNT, _MAX_RATE_VERSION_COUNT = 8, 64
 
 
 class LimitError(ValueError):
@@ -66,11 +67,22 @@ class Requirements:
 class LinkRequirements:
     """They follow from the manifest, because a segment omits frozen tensors and has raw buffers."""
 
-    def __init__(self, genesis: Genesis, parameters: Parameters, manifest: Manifest) -> None:
+    def __init__(
+        self,
+        genesis: Genesis,
+        parameters: Parameters,
+        manifest: Manifest,
+        chain_bytes_per_s: float | None = None,
+    ) -> None:
+        """Without a measured `chain_bytes_per_s`, a full turn in each interval is assumed."""
         self.snapshot_bytes = genesis.weights.size_bytes
         self.turn_bytes = get_turn_byte_budget(manifest, parameters.bits_per_parameter)
-        # Below this rate, the chain grows faster than the contributor downloads it.
-        self.min_download_bytes_per_s = 1000 * self.turn_bytes / parameters.interval_ms
+        planned_bytes_per_s = 1000 * self.turn_bytes / parameters.interval_ms
+        self.chain_bytes_per_s = chain_bytes_per_s or planned_bytes_per_s
+        # Below this rate, a call ends before the device has the snapshot and all later deltas.
+        # With frozen layers, a call lasts half an hour longer, so the snapshot hardly counts.
+        call_s = math.inf if genesis.frozen_blobs else parameters.call_timeout_ms / 1000
+        self.min_download_bytes_per_s = self.chain_bytes_per_s + self.snapshot_bytes / call_s
         # The smallest turn must fit its slot.
         reserved_ms = MAX_UPLOAD_SHARE * parameters.slot_ms
         min_turn_bytes = count_min_turn_bytes(self.turn_bytes, get_minimum_segment_size(manifest))
@@ -87,7 +99,23 @@ class LinkRequirements:
 
 async def fetch_link_requirements(client: NetworkClient) -> LinkRequirements:
     genesis, parameters = await client.get_genesis(), await client.get_parameters()
-    return LinkRequirements(genesis, parameters, await fetch_manifest(client))
+    manifest = await fetch_manifest(client)
+    return LinkRequirements(genesis, parameters, manifest, await _measure_chain_rate(client))
+
+
+async def _measure_chain_rate(client: NetworkClient) -> float | None:
+    """Return the bytes per second by which the chain has grown since a recent version."""
+    status = await client.get_status()
+    start = max(status.version - _MAX_RATE_VERSION_COUNT, 0)
+    versions = await client.get_versions(start, status.version - start + 1)
+    turn_ids = [item.turn_id for item in versions if item.turn_id is not None]
+    if len(turn_ids) < _MIN_RATE_VERSION_COUNT:
+        return None
+    first = await client.get_turn(turn_ids[0])
+    later = (item for item in versions if item.version > (first.version or 0))
+    byte_count = sum(blob.size_bytes for item in later for blob in item.segments)
+    start_ms = first.submission.time_ms if first.submission else first.assigned_ms
+    return 1000 * byte_count / max(status.time_ms - start_ms, 1)
 
 
 def _check_limit(option: str, limit: float | None, minimum: float, unit: str) -> None:

@@ -112,7 +112,10 @@ def assess_download(
     bytes_per_s: float | None, requirements: LinkRequirements, paced_bytes_per_s: float = math.inf
 ) -> Finding:
     minimum, size_bytes = requirements.min_download_bytes_per_s, requirements.snapshot_bytes
-    consequence = "On a slow link you take long to catch up with the model, at no cost."
+    consequence = (
+        f"The model currently changes by {format_size(round(requirements.chain_bytes_per_s))} a "
+        "second. On a slow link you take long to catch up with it, at no cost."
+    )
     finding = _assess_rate("Download", bytes_per_s, minimum, "The model's", size_bytes, consequence)
     if finding.verdict is Verdict.OK or (bytes_per_s or 0) < _MIN_PACED_SHARE * paced_bytes_per_s:
         return finding
