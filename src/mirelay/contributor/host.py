@@ -157,6 +157,10 @@ class Contributor(Worker):
             is None,  # A stop needs the answer to its announcement.
         )
 
+    async def prefetch_head(self) -> None:
+        if (await self.client.get_genesis()).frozen_blobs:  # The practice then needs the head.
+            await self.head_tracker.synchronizer.get_weights((await self.client.get_head()).version)
+
     async def obtain_version(self, version: int) -> None:
         if self.core.reply is not None and self.core.reply.head is not None:
             self.head_tracker.synchronizer.add_record(self.core.reply.head)

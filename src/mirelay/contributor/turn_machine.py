@@ -205,12 +205,11 @@ class TurnMachine:
         should_train = not self._is_trained
         if should_train:
             pass
+        elif not (self._is_ready or self._is_split):
+            start_effect(effects.RunPartialStep(self.turn))
         elif not self._is_ready:
-            start_effect(
-                effects.EncodeFirstSegment(self.turn, pacer.compute_byte_share(0))
-                if self._is_split
-                else effects.RunPartialStep(self.turn)
-            )
+            byte_share = pacer.compute_byte_share(-pacer.budget.encode_ms)  # The upload hides it.
+            start_effect(effects.EncodeFirstSegment(self.turn, byte_share))
         elif self.slot is SlotState.NONE:
             is_complete = self._is_stopping or self._is_split
             should_train = pacer.should_train_while_ready and not is_complete

@@ -110,11 +110,19 @@ class Worker:
                 await retry_data_load(self.refresh_dataset, read_stamps, timeout_s)
                 await self._select_examples()
             else:
-                await retry_data_load(load_first_dataset, read_stamps, timeout_s)
-                await self.measure_benchmark_budget()
+                download = asyncio.create_task(self.prefetch_head())
+                try:
+                    await retry_data_load(load_first_dataset, read_stamps, timeout_s)
+                    await self.measure_benchmark_budget()
+                finally:  # The practice repeats a download that has failed.
+                    download.cancel()
+                    await asyncio.gather(download, return_exceptions=True)
                 self.has_trainer = True
             with contextlib.suppress(TaskError, OSError):  # The turn then loads it again.
                 await self.run_computation(self.trainer.ignore_lock_files)
+
+    async def prefetch_head(self) -> None:
+        """It runs while torch and the first dataset load."""
 
     async def refresh_dataset(self, *, ignores_new_files: bool = False) -> None:
         """Load the dataset again if its files have changed. No session may be running."""
