@@ -55,6 +55,28 @@ def observe_minority(run):
     run.records.pop()
 
 
+def change_members(run, entry_index, *changes):
+    run.entries[entry_index]["events"] += [
+        {"type": f"member_{name}", "role": "replica", "index": index} for name, index in changes
+    ]
+
+
+@expect_violation("check_stored_weights", "only 2 of 5")
+def observe_minority_of_grown_network(run):
+    change_members(run, -1, ("promoted", 3), ("promoted", 4))
+
+
+@expect_violation("check_stored_weights", "only 1 of 3")
+def observe_removed_replica(run):
+    change_members(run, -1, ("promoted", 3), ("removed", 0))
+
+
+@expect_violation("check_ledger_time", "more than real time")
+def count_time_without_majority_of_remaining_replicas(run):
+    change_members(run, 1, ("removed", 1))
+    run.records.append(Outage(0, "kill", 5.0, 15.0))
+
+
 @expect_violation("check_hash_chain", "does not match its content")
 def alter_entry(run):
     run.entries[3]["time_ms"] += 1
@@ -418,6 +440,13 @@ def test_mutated_run_is_detected(mutate_run, check_name, message):
 def test_every_check_has_a_mutated_run():
     names = {check.__name__ for checks in CHECKS_BY_PROMISE.values() for check in checks}
     assert {case.values[1] for case in CASES} == names
+
+
+def test_two_of_five_replicas_are_no_outage():
+    run = create_sample_run()
+    change_members(run, 1, ("promoted", 3), ("promoted", 4))
+    run.records += [Outage(0, "kill", 5.0, 15.0), Outage(2, "kill", 10.0, 13.0)]
+    assert "check_ledger_time" not in {item.check for item in find_violations(*run.create_views())}
 
 
 def test_concurrent_reads_and_minority_outages_are_not_violations():
