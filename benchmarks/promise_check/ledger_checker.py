@@ -74,6 +74,7 @@ class LedgerChecker:
         self._record_metric(genesis["task"].get("steering", {}))
         self._undo_versions: set[int] = set()  # Those that await an undo.
         self._inverted_parents: set[int] = set()  # The versions whose child is an inverse.
+        self._overtaking_count = 0  # The newest submissions, while one awaited an undo.
         self._undo_report: Json = {}  # The latest.
         self._amounts: Counter[str] = Counter()
         self._expected_transfers: Counter[tuple[str, str]] = Counter()  # Of the current entry.
@@ -285,7 +286,8 @@ class LedgerChecker:
         is_first = not any("submission" in self._turns[item] for item in self._pending_ids)
         is_member = turn["turn_id"] in self._pending_ids
         self._check("2: one member submits at a time", is_first and is_member, event)
-        self._check("2: no turn submits during an undo", not self._undo_versions, event)
+        self._overtaking_count = self._overtaking_count + 1 if self._undo_versions else 0
+        self._check("2: an undo waits for few turns", self._overtaking_count <= 64, event)
         turn["submission"] = event
 
     def _check_failure(self, event: Json, entry: Json, turn: Json) -> None:

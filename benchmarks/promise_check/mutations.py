@@ -98,8 +98,8 @@ def _list_mutations(records: list[Json]) -> list[tuple[str, Json, Json]]:
             find_last(type="turn_submitted", turn_id=paid["turn_id"]),
         ),
         (
-            "2: no turn submits during an undo",
-            find_last(type="transfer", destination=f"reserved:{paid['turn_id']}"),
+            "2: an undo waits for few turns",
+            find_last(type="transfer", destination="reserved:1"),
             {"type": "undo_requested", "undo": {"version": 0}},
         ),
         ("2: weights are those submitted", revert, {"inverse": {"version": 1, "segments": []}}),

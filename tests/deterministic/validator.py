@@ -79,7 +79,8 @@ class Validator(Client):
 
     def _upload_blob(self, job):
         """If the upload fails, the leader refuses the report and offers the job again."""
-        declaration = UploadDeclaration(NO_TURN_ID, 0, create_blob(f"{job.job_id} {self._index}"))
+        name = f"{job.job_id} {self._index} {job.undo and job.undo.head.version}"
+        declaration = UploadDeclaration(NO_TURN_ID, 0, create_blob(name))
         self.call_leader(lambda process: process.put_segment(self.key, declaration))
         return declaration.segment
 

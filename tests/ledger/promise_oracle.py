@@ -112,7 +112,6 @@ class PromiseOracle:
                     assert steering.rate_factor_micros in (previous_micros, halved_micros)
                 self.steering_history.append(steering)
             case events.RoleChanged():
-                assert not self.pending_undo_ids
                 assert event.turn_id not in self.holder_parents
                 self.holder_parents[event.turn_id] = event.parent_version
             case events.VersionAccepted():

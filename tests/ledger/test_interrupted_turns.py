@@ -52,8 +52,8 @@ def test_undo_of_an_overturn_can_be_postponed_without_losing_later_turns():
     assert driver.state.is_in_lineage(2) and driver.state.is_in_lineage(3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F1786: an undo has no timeout")
-def test_undo_that_no_validator_completes_does_not_block_submissions_for_ever(driver):
+def test_undo_that_no_validator_completes_does_not_block_submissions_for_ever():
+    driver = LedgerDriver.create_funded()
     for _ in range(2):
         driver.report_audit(driver.complete_turn(driver.add_account()))
     driver.overturn_turn(1)

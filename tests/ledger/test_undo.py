@@ -31,7 +31,6 @@ def driver():
 def test_overturn_keeps_the_training_and_the_pay_of_later_turns(driver):
     pending_id = driver.start_turn()
     driver.overturn_turn(2)
-    assert get_refusal_code(driver.submit_turn(HOLDER, pending_id)) is ErrorCode.SLOT_UNAVAILABLE
     report = driver.create_undo_report()
     driver.send(VALIDATORS[0], report)
     head = driver.state.head

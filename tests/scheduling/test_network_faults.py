@@ -4,6 +4,7 @@ import pytest
 
 from mirelay.ledger.rules.undoing import find_due_undo
 from mirelay.protocol import commands
+from mirelay.protocol.api import JobKind
 from mirelay.protocol.network import Role
 from mirelay.protocol.subjects import compute_subject_hash
 from tests.deterministic.network_definition import OPERATOR_KEY, create_blob, create_member
@@ -27,13 +28,15 @@ def report_inverse(pipeline):
 
 
 def start_undo():
-    """Return a pipeline whose last member has missed its slot, with a pending undo."""
+    """Return a pipeline whose last member has missed its slot, and waits 22 s for an undo."""
     pipeline = Pipeline(2)
     pipeline.accept_turn(pipeline.turns[0])
     pipeline.set_ready(1)
     pipeline.advance_time(2700)
     assert pipeline.scheduler.slots.has_missed_slot(pipeline.turns[-1].turn_id)
     pipeline.apply_request(OPERATOR_KEY, commands.UndoVersion(1, "", True))
+    pipeline.scheduler.jobs.take_job(0, pipeline.clock.time_ms - 10_000, [JobKind.UNDO])
+    pipeline.scheduler.jobs.record_undo_report(0, pipeline.clock.time_ms)
     return pipeline
 
 

@@ -127,7 +127,7 @@ class NetworkStatus(Message, frozen=True):
     failed_turn_count: int = 0  # On the head, by the self-check or the gate.
     has_gate_timeouts: bool = False  # The latest submissions got no verdict in `gate_timeout_ms`.
     pay: PayOutlook | None = None
-    pending_undo: Undo | None = None  # Submissions wait for it.
+    pending_undo: Undo | None = None
     unlisted_turn_count: int = 0  # The open turns that `open_turns` lacks.
 
 

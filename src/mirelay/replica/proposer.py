@@ -21,6 +21,7 @@ from mirelay.protocol.commands import (
 )
 from mirelay.protocol.entries import LedgerEntry, Proposal
 from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.network import Role
 from mirelay.protocol.reasons import Reason
 from mirelay.protocol.records import Receipt
 from mirelay.protocol.signing import SignedMessage
@@ -122,9 +123,13 @@ class Proposer:
         request_id = message.compute_id()
         if request_id in self._proposed_signers and request_id not in self._state.receipts:
             return  # It may commit, so its retry must not be refused.
+        operation = decode_operation(message.payload)
+        if operation.type == "report_undo" and (
+            member := self._state.find_member(Role.VALIDATOR, message.signer)
+        ):
+            self.scheduler.jobs.record_undo_report(member.index, self._clock.time_ms)
         if not self._is_early_verdict(message):
             self._check_request(message)
-        operation = decode_operation(message.payload)
         if self._state.index < self._barrier_index:
             self._is_clock_stopped |= operation.type == "submit_turn"
         if operation.type == "open_challenge":

@@ -22,7 +22,7 @@ from mirelay.ledger.state import LedgerState
 from mirelay.protocol.api import MAX_WAIT_MS, Job, JobKind
 from mirelay.protocol.commands import VoidTurn
 from mirelay.protocol.errors import ErrorCode, RequestError
-from mirelay.protocol.records import Challenge, Turn, TurnState, UnconfirmedFinding
+from mirelay.protocol.records import Challenge, Turn, TurnState, UnconfirmedFinding, Undo
 from mirelay.scheduling.job_durations import JobDurations, measure_version_gap_ms
 
 # The chain waits for a gate, so any validator may take one that stays unclaimed for this long.
@@ -35,6 +35,7 @@ _GATE_RENEWAL_TIMEOUT_MS = 1500
 _LATE_GATE_FACTOR, _LATE_GATE_MARGIN_MS = 2, 250
 # Gates leave a validator that needs this share of a version's time, and this multiple of another.
 _SLOW_GATE_SHARE, _SLOW_GATE_FACTOR = 1 / 3, 2
+_MIN_UNDO_PAUSE_MS = 2000  # Added to twice the duration of the undo's previous job.
 _NEAR_MARGIN_MS = 30  # A gate's move to a validator must save more of the round trip than this.
 _AUDIT_BLOCK_SIZE = 8  # The versions that one secret gradient serves.
 _SEARCHED_VERSION_COUNT = 64
@@ -60,6 +61,16 @@ class _JobState:
     start_times_ms: dict[int, int] = field(default_factory=dict)  # Likewise.
 
 
+@dataclass(slots=True)
+class _UndoPause:
+    """Submissions wait while a validator repeats its undo on the head (journal/undo.md)."""
+
+    undo: Undo
+    validator_index: int
+    duration_ms: int
+    start_ms: int
+
+
 class JobTable:
     """A job may run twice, for example after a leader change. The ledger takes one verdict."""
 
@@ -73,6 +84,28 @@ class JobTable:
         self._last_gate_poll_ms: dict[int, int] = {}
         self._start_ms = self._last_contact_ms = state.time_ms
         self._durations = {JobKind.GATE: JobDurations(), JobKind.AUDIT: JobDurations()}
+        self._undo_pause: _UndoPause | None = None
+
+    def is_undo_exclusive(self, time_ms: int) -> bool:
+        pause = self._undo_pause
+        if pause is None or pause.undo != self._state.next_undo:
+            return False
+        return time_ms - pause.start_ms < pause.duration_ms
+
+    def record_undo_report(self, validator_index: int, time_ms: int) -> None:
+        """If a version has overtaken the report, the validator now needs only the new head."""
+        if (undo := self._state.next_undo) is None:
+            return
+        start_ms = min(
+            (
+                item.start_times_ms.get(validator_index, time_ms)
+                for item in self._job_states.values()
+                if item.job.kind is JobKind.UNDO
+            ),
+            default=time_ms,
+        )
+        duration_ms = _MIN_UNDO_PAUSE_MS + 2 * (time_ms - start_ms)
+        self._undo_pause = _UndoPause(undo, validator_index, duration_ms, time_ms)
 
     def list_online_validators(self, time_ms: int) -> set[int]:
         return {
@@ -174,6 +207,8 @@ class JobTable:
         )
         if job.kind in _CHALLENGE_KINDS and runner_count >= _MAX_CHALLENGE_RUNNER_COUNT:
             return False
+        if job.kind is JobKind.UNDO and self._undo_pause and self.is_undo_exclusive(time_ms):
+            return validator_index == self._undo_pause.validator_index and not self._has_gate
         indexes = self.list_online_validators(time_ms) | {validator_index}
         if suspicion := _get_unconfirmed_finding(job):
             indexes = {item for item in indexes if can_confirm(state, job.turn, suspicion, item)}
@@ -212,6 +247,10 @@ class JobTable:
             indexes = indexes - gate_indexes or indexes
         busy_indexes = {auditors.get(_get_audit_block(turn)) for turn in state.unaudited_turns}
         return validator_index in (indexes & audit_indexes - busy_indexes or indexes)
+
+    @property
+    def _has_gate(self) -> bool:
+        return any(item.job.kind is JobKind.GATE for item in self._job_states.values())
 
     def _find_slow_gate_validators(self, indexes: set[int], time_ms: int) -> set[int]:
         gap_ms = measure_version_gap_ms(self._state)
@@ -262,11 +301,15 @@ class JobTable:
         return gate_indexes, auditors
 
     def _update_job_states(self, time_ms: int) -> None:
+        if self._undo_pause and self._has_gate and self.is_undo_exclusive(time_ms):
+            self._undo_pause.start_ms = time_ms
         previous_states, self._job_states = self._job_states, {}
         for job in _list_jobs(self._state, self.proposed_turn):
             item = previous_states.get(job.job_id)
-            if item is None or item.job.undo != job.undo:  # A verdict must name the current terms.
+            if item is None:
                 item = _JobState(job, time_ms, time_ms)
+            elif job.undo is not None:  # A verdict must name the current head and terms.
+                item.job = job
             self._job_states[job.job_id] = item
         for job_id, item in previous_states.items():
             if item.job.kind is JobKind.EVALUATION and job_id not in self._job_states:
@@ -344,7 +387,7 @@ def _list_jobs(state: LedgerState, proposed_turn: Turn | None) -> list[Job]:
             job_id, kind = f"confirmation-{job_id}", JobKind.CONFIRMATION
         jobs.append(Job(job_id, kind, state.turns[turn_id], challenge))
     if due := find_due_undo(state):
-        job_id = f"undo-{due[0].turn_id}-{state.head.version}-{due[1].min_percent}"
+        job_id = f"undo-{due[0].turn_id}-{due[1].min_percent}"
         jobs.append(Job(job_id, JobKind.UNDO, due[0], undo=due[1]))
     if turn := find_unevaluated_turn(state):
         jobs.append(Job(f"evaluation-{turn.turn_id}", JobKind.EVALUATION, turn))

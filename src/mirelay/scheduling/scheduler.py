@@ -65,7 +65,7 @@ class Scheduler:
         self.operator_uploads = OperatorUploads(state, clock)
         self.jobs = JobTable(state)
         self.calls = CallList(state, self.presence, random)
-        self.slots = SlotTable(state, clock, self.presence, self.leases)
+        self.slots = SlotTable(state, clock, self.presence, self.leases, self.jobs)
         self._admission = Admission(state, self.slots, clock.time_ms)
         self.is_public_probe_failing = False
         self.is_majority_expired = False  # Old connections then still carry polls.

@@ -16,6 +16,7 @@ from mirelay.protocol.reasons import Reason
 from mirelay.protocol.records import Turn, TurnState
 from mirelay.scheduling.calls import is_near_head
 from mirelay.scheduling.clock import LedgerClock
+from mirelay.scheduling.jobs import JobTable
 from mirelay.scheduling.leases import LeaseTable
 from mirelay.scheduling.presence import PresenceTable
 from mirelay.scheduling.slot_durations import SlotDurations
@@ -58,12 +59,18 @@ class SlotTable:
     """Its answers are as of the last `update_slots`."""
 
     def __init__(
-        self, state: LedgerState, clock: LedgerClock, presence: PresenceTable, leases: LeaseTable
+        self,
+        state: LedgerState,
+        clock: LedgerClock,
+        presence: PresenceTable,
+        leases: LeaseTable,
+        jobs: JobTable,
     ) -> None:
         self._state = state
         self._clock = clock
         self._presence = presence
         self._leases = leases
+        self._jobs = jobs
         self._durations = SlotDurations()
         self._members: dict[int, _Member] = {}  # The turns in training, the most senior first.
         self._head_version = state.head.version
@@ -106,7 +113,10 @@ class SlotTable:
     def update_slots(self) -> None:
         state, time_ms = self._state, self._clock.time_ms
         elapsed_ms, self._update_ms = time_ms - self._update_ms, time_ms
-        was_open, self._is_open = self._is_open, find_submission_blocker(state) is None
+        was_open = self._is_open
+        self._is_open = not (
+            find_submission_blocker(state) or self._jobs.is_undo_exclusive(time_ms)
+        )
         is_idle = was_open and not self._list_exclusive_ids()
         self.idle_ms += is_idle * elapsed_ms
         self._durations.credit_time(elapsed_ms, is_idle=is_idle)

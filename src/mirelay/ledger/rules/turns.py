@@ -25,8 +25,6 @@ def find_submission_blocker(state: LedgerState) -> str | None:
     """Return why no member can submit now, or None."""
     if turn := state.submitted_turn:
         return f"The submission of turn {turn.turn_id} awaits the gate."
-    if undo := state.next_undo:
-        return f"Version {undo.version} awaits its undo."
     if len(state.unaudited_turns) >= state.parameters.max_audit_backlog:
         return f"{len(state.unaudited_turns)} accepted turns await their audit."
     return None

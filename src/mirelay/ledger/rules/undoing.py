@@ -48,7 +48,7 @@ def undo_version(state: LedgerState, request: commands.UndoVersion) -> list[Even
 def cancel_undo(state: LedgerState, request: commands.CancelUndo) -> list[Event]:
     if (version := request.version) not in state.pending_undos:
         raise RequestError(ErrorCode.STATE_CONFLICT, f"Version {version} awaits no undo.")
-    # In an open network, the undo blocks all submissions, and `undo_version` can request it again.
+    # In an open network, `undo_version` can request it again.
     if _is_overturned(state, version) and state.closure is not None:
         raise RequestError(
             ErrorCode.STATE_CONFLICT,
@@ -69,8 +69,7 @@ def revert_version(state: LedgerState, request: commands.RevertVersion) -> list[
 
 
 def find_due_undo(state: LedgerState) -> tuple[Turn, UndoTerms] | None:
-    """A submission that awaits the gate goes first, because it can change the head."""
-    if (undo := state.next_undo) is None or state.submitted_turn is not None:
+    if (undo := state.next_undo) is None:
         return None
     percent = compute_remaining_percent(state, undo.version)
     # A partial undo can keep the parent's weights, but a whole one changes them after the restore.
@@ -90,6 +89,10 @@ def report_undo(
         raise RequestError(
             ErrorCode.STATE_CONFLICT,
             f"Turn {report.turn_id} awaits no undo on version {report.parent_version}.",
+        )
+    if submitted := state.submitted_turn:  # Its verdict can change the head.
+        raise RequestError(
+            ErrorCode.STATE_CONFLICT, f"The submission of turn {submitted.turn_id} awaits the gate."
         )
     turn, terms = due
     require_subject(report.subject_hash, turn, terms)

@@ -21,28 +21,33 @@ def check_inverses(ledger: LedgerView, history: History) -> Iterator[str]:
 
 
 def check_undone_turns(ledger: LedgerView, history: History) -> Iterator[str]:
-    """No delta is subtracted twice, and no turn submits on weights with an overturned one."""
+    """No delta is subtracted twice, and an overturned one remains only while its undo is due."""
     versions: dict[int, int] = {}  # Of the head's turns, by turn id.
     inverses: list[tuple[int, int, int]] = []  # Of the head: version, inverted version, percent.
     overturned_ids: set[int] = set()
     min_percents: dict[int, int] = {}  # By version, for its latest undo.
+    due_versions: set[int] = set()
     event_types = "version_accepted", "turn_closed", "turn_submitted", "undo_requested"
-    for event in ledger.merge_events(*event_types, "challenge_closed"):
+    for event in ledger.merge_events(*event_types, "challenge_closed", "undo_cancelled"):
         turn_id = event.fields.get("turn_id")
         if event["type"] == "undo_requested":
             min_percents[event["undo"]["version"]] = 100 * event["undo"]["is_whole"]
+            due_versions.add(event["undo"]["version"])
+        elif event["type"] == "undo_cancelled":
+            due_versions.discard(event["version"])
         elif event["type"] == "turn_closed":
             overturned_ids |= {event["turn_id"]} if event["outcome"] == "overturned" else set()
         elif event["type"] == "challenge_closed":
             overturned_ids |= {event["turn_id"]} if event["is_upheld"] else set()
         elif event["type"] == "turn_submitted":
             remaining = {versions[item] for item in overturned_ids if item in versions}
-            if remaining := remaining.difference(item[1] for item in inverses):
+            if remaining := remaining.difference(due_versions, (item[1] for item in inverses)):
                 yield f"turn {turn_id} submitted on the overturned versions {sorted(remaining)}"
         elif turn_id is not None:
             versions[turn_id] = event["version"]
         elif inverse := event.fields.get("inverse"):
             inverses.append((event["version"], version := inverse["version"], inverse["percent"]))
+            due_versions.discard(version)
             percent = sum(item[2] for item in inverses if item[1] == version)
             if percent > 100 or version not in versions.values():
                 yield f"version {event['version']} subtracts more of {version} than its parent has"
@@ -51,4 +56,5 @@ def check_undone_turns(ledger: LedgerView, history: History) -> Iterator[str]:
         else:
             restored = event["restored_version"]
             versions = {key: version for key, version in versions.items() if version <= restored}
+            due_versions = {version for version in due_versions if version <= restored}
             inverses = [item for item in inverses if item[0] <= restored]
