@@ -93,12 +93,13 @@ class Admission:
         departures = self._departures
         departures.append(departure)
         accepted_ms = [max(item.training_ms, 1) for item in departures if item.is_accepted]
-        if len(accepted_ms) < _MIN_SAMPLE_COUNT:
-            self._turn_ms = self._member_limit = None
-            return
-        # Weighted by its duration, one long turn slows the chain more than many short ones allow.
-        self._turn_ms = sum(item**2 for item in accepted_ms) / sum(accepted_ms)
-        # Little's law gives the members that must train at once.
-        busy_ms = max(sum(item.busy_ms for item in departures), 1)
-        training_count = sum(item.training_ms for item in departures) / busy_ms
-        self._member_limit = training_count + _READY_COUNT * len(departures) / len(accepted_ms)
+        turns_per_version = (len(departures) + 2) / (len(accepted_ms) + 2)  # Two are the prior.
+        self._turn_ms = None
+        training_count = turns_per_version * self._state.parameters.pipeline_depth
+        if len(accepted_ms) >= _MIN_SAMPLE_COUNT:
+            # Weighted by duration, so that many short turns do not erase the work of a long one.
+            self._turn_ms = sum(item**2 for item in accepted_ms) / sum(accepted_ms)
+            busy_ms = max(sum(item.busy_ms for item in departures), 1)
+            training_count = sum(item.training_ms for item in departures) / busy_ms  # Little's law.
+        # Failures come in runs, so the reserve grows faster than their share.
+        self._member_limit = training_count + _READY_COUNT * turns_per_version**2
