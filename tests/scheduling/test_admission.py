@@ -25,10 +25,10 @@ def test_full_pipeline_admits_one_member_for_each_that_leaves():
     pipeline = Pipeline(8, pipeline_depth=3, slot_ms=60_000, turn_timeout_ms=60_000)
     pipeline.set_ready(0, 1, 2)
     pipeline.advance_time(20_000)
-    assert len(pipeline.state.turns) == 5
+    assert len(pipeline.state.turns) == 6
     pipeline.accept_turn(pipeline.turns[0])
     pipeline.advance_time(1000)
-    assert len(pipeline.state.turns) == 6
+    assert len(pipeline.state.turns) == 7
 
 
 def test_members_that_are_never_ready_do_not_stop_admissions():
@@ -69,4 +69,4 @@ def test_rate_follows_the_handoff_unless_turns_would_span_more_versions_than_the
     gaps_ms = [end.accepted_ms - start.accepted_ms for start, end in itertools.pairwise(turns)]
     assert gap_range_ms[0] <= statistics.fmean(gaps_ms) <= gap_range_ms[1]
     turn_ms = statistics.fmean(turn.accepted_ms - turn.assigned_ms for turn in turns)
-    assert turn_ms <= statistics.fmean(training_range_ms) + 4 * 1400
+    assert turn_ms <= statistics.fmean(training_range_ms) + 5 * 1400

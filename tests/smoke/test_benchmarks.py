@@ -200,6 +200,14 @@ def test_pipeline():
     assert re.search(r"paid_per_hour=[1-9]", output)
 
 
+@cover_benchmarks("faults_at_rate")
+def test_faults_at_rate(tmp_path):
+    (path,) = shrink_scenario("scenarios/fastest-handoff.toml", tmp_path)
+    arguments = path, tmp_path / "runs", "validator:50", "leader:kill", "--duration-seconds=1"
+    output = run_python("-m", "benchmarks.faults_at_rate", *arguments, "--warmup-version-count=1")
+    assert len(re.findall(r"RESULT .* mean gap", output)) == 2
+
+
 @cover_benchmarks("stallers")
 def test_stallers(tmp_path):
     (path,) = shrink_scenario("scenarios/stallers.toml", tmp_path)

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from mirelay.consensus.messages import HealthReport
 from mirelay.consensus.node import RaftNode
-from mirelay.replica.health_monitor import HealthMonitor
+from mirelay.replica.health_monitor import HealthMonitor, get_recent_median
 
 CONFIRMATION_MS = 3000  # How long a cause must last without interruption.
 # A successor is not replaced as slow during its minimum term. If leading itself makes a replica
@@ -112,22 +112,21 @@ class HandoverPolicy:
 
     def _compute_successor_limit_ms(self, now_ms: int, version_gap_ms: float | None) -> float:
         """Return the highest latency of a follower that is significantly faster than this one."""
-        health = self._health
-        write_ms = health.compute_write_latency_ms(now_ms)
-        comparisons: list[tuple[int | None, float, float]] = [
-            (health.compute_round_trip_ms(now_ms), _SLOW_MS, _SLOW_RATIO)
-        ]
-        if version_gap_ms is not None and health.cpu_share < _BUSY_CPU_SHARE:
-            # Load does not inflate the minimum. Lost packets and pauses delay only some messages.
-            distance_ms = max(_DISTANCE_GAP_SHARE * version_gap_ms, _MIN_DISTANCE_MS)
-            jitter_ms = max(_JITTER_GAP_SHARE * version_gap_ms, _MIN_JITTER_MS)
-            comparisons += [
-                (health.compute_round_trip_ms(now_ms, min), distance_ms, _DISTANCE_RATIO),
-                (health.compute_round_trip_ms(now_ms, _get_upper_quartile), jitter_ms, _SLOW_RATIO),
-            ]
+        write_ms = self._health.compute_write_latency_ms(now_ms)
+        typical_ms, best_ms, quartile_ms = (
+            (self._health.compute_round_trip_ms(now_ms, summarize) or 0) + write_ms
+            for summarize in (get_recent_median, min, _get_upper_quartile)
+        )
+        limit_ms = min(typical_ms - _SLOW_MS, typical_ms / _SLOW_RATIO)
+        if version_gap_ms is None or self._health.cpu_share >= _BUSY_CPU_SHARE:
+            return limit_ms
+        distance_ms = max(_DISTANCE_GAP_SHARE * version_gap_ms, _MIN_DISTANCE_MS)
+        jitter_ms = max(_JITTER_GAP_SHARE * version_gap_ms, _MIN_JITTER_MS)
         return max(
-            min((own_ms := (round_trip_ms or 0) + write_ms) - gain_ms, own_ms / ratio)
-            for round_trip_ms, gain_ms, ratio in comparisons
+            limit_ms,
+            min(best_ms - distance_ms, best_ms / _DISTANCE_RATIO),  # Load does not inflate it.
+            # Losses and pauses delay only some messages. The successor must have none of them.
+            min(quartile_ms - jitter_ms, quartile_ms / _SLOW_RATIO, best_ms + _MIN_DISTANCE_MS),
         )
 
     def _confirm_cause(self, cause: Cause, is_present: bool, now_ms: int) -> bool:

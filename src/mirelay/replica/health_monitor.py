@@ -24,7 +24,7 @@ class _Peer:
     round_trips_ms: deque[int]
 
 
-def _get_recent_median(values: Sequence[int]) -> int:
+def get_recent_median(values: Sequence[int]) -> int:
     return statistics.median_low([*values][-_SAMPLE_COUNT:])
 
 
@@ -96,7 +96,7 @@ class HealthMonitor:
         return max(statistics.median_low(self._write_durations_ms), outstanding_ms)
 
     def compute_round_trip_ms(
-        self, now_ms: int, summarize: Callable[[Sequence[int]], int] = _get_recent_median
+        self, now_ms: int, summarize: Callable[[Sequence[int]], int] = get_recent_median
     ) -> int | None:
         """Return the round trip to the nearest majority, or None if no majority reports."""
         peers = [peer for peer in self._list_live_peers(now_ms) if peer.round_trips_ms]

@@ -1,7 +1,7 @@
 """When the pipeline admits another member (journal/measured-pace.md).
 
 Two limits apply, and both follow the recent turns. A token bucket admits `pipeline_depth` members
-in one turn's duration, which bounds the rebases that shrink a member's work. And the pipeline holds
+in one turn's duration, which bounds how stale a member's work becomes. And the pipeline holds
 only the members that keep the next slot filled. A member that fails counts toward neither.
 """
 
@@ -13,9 +13,9 @@ from mirelay.ledger.state import LedgerState
 from mirelay.scheduling.slots import SlotTable
 
 _SAMPLE_COUNT, _MIN_SAMPLE_COUNT = 32, 8
-# Beside those in training: the member in the slot, and the next one. Each version shrinks the work
-# of a ready member, so a longer queue would only waste training.
-_READY_COUNT = 2
+# Beside those in training: the member in the slot, and a queue. A longer queue would only make the
+# members' work staler.
+_READY_COUNT = 3
 
 
 class _Departure(NamedTuple):
@@ -65,7 +65,7 @@ class Admission:
         self._vacancy_count = min(self._vacancy_count, depth)
         turn_ms = min(self._turn_ms or parameters.turn_duration_ms, parameters.turn_duration_ms)
         self._token_count = min(self._token_count + elapsed_ms * depth / turn_ms, depth)
-        if not state.pending_turns:  # No member's work can shrink.
+        if not state.pending_turns:  # No member's work can become stale.
             self._token_count = min(max(self._token_count + self._vacancy_count, 1), depth)
             self._vacancy_count = 0
 
