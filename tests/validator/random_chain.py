@@ -8,6 +8,7 @@ import torch
 from msgspec.structs import replace
 
 from mirelay.client.errors import NetworkUnavailableError
+from mirelay.ledger.signatures import list_signatures
 from mirelay.protocol import commands
 from mirelay.protocol.records import Archive
 from mirelay.tasks.metric.metric import create_euclidean_metric
@@ -68,6 +69,13 @@ class RandomChain:
             else item
             for item in self.state.versions[start : start + count]
         ]
+
+    async def get_signatures(self, start, count):
+        return list_signatures(self.state, start, count)
+
+    @property
+    def secret_data_hash(self):
+        return str(self.secret_seed)
 
     async def get_turn(self, turn_id):
         return self.state.turns[turn_id]

@@ -76,8 +76,9 @@ async def test_lagging_audits_replay_no_version_again(chain, monkeypatch, should
     assert set(chain.read_versions) <= {50, 51}
 
 
-@expect_failure("F2148: an audit waits for the directions of all undone versions")
 async def test_audit_after_a_deep_revert_replays_no_old_version(chain, monkeypatch):
+    """F2148"""
+    monkeypatch.setattr(delta_history, "_COMPARED_VERSION_COUNT", 16)
     monkeypatch.setattr(delta_history, "_KEPT_DIRECTION_COUNT", 20)
     chain.append_versions(100)
     auditor = await chain.start_auditor()

@@ -56,9 +56,8 @@ def test_gate_of_an_honest_turn_fits_the_interval_at_full_size(monkeypatch):
     assert max(pass_counts) <= MAX_PASSES_PER_GATE
 
 
-@expect_failure("F1564: the history of deltas is rebuilt from version 0")
 async def test_validator_with_an_empty_disk_audits_before_it_has_read_every_version(tmp_path):
-    """An audit compares the directions of at most 512 versions."""
+    """F1564. An audit compares the directions of at most 512 versions."""
     chain = RandomChain(tmp_path)
     chain.append_versions(640)
     await chain.score_delta(await chain.start_auditor(), chain.draw_delta())

@@ -36,6 +36,7 @@ from mirelay.protocol.api import (
     PROBLEMS_PATH,
     REQUESTS_PATH,
     SEGMENTS_PATH,
+    SIGNATURES_PATH,
     UPLOAD_HEADER,
     UPLOAD_PARTS_DECODER,
     UPLOADS_PATH,
@@ -222,6 +223,11 @@ class NetworkClient(BaseClient):
         return await self._read_json(
             f"/v1/versions?start={start}&count={count}", list[Version], is_immutable=True
         )
+
+    async def get_signatures(self, start: int, count: int) -> list[tuple[str, str | None]]:
+        """For validators: each version's `weights_hash`, and its audit's `delta_signature`."""
+        path = f"{SIGNATURES_PATH}?start={start}&count={count}"
+        return await self._read_json(path, list[tuple[str, str | None]])
 
     async def get_account(self, account_id: str) -> Account:
         return await self._read_json(f"/v1/accounts/{account_id}", Account)

@@ -39,6 +39,7 @@ MAX_NEW_SEGMENT_COUNT = 2  # Of a submission. Earlier releases accepted more.
 JOBS_PATH = "/internal/v1/jobs"
 PROBLEMS_PATH = "/internal/v1/problems"
 UPLOADS_PATH = "/internal/v1/uploads"
+SIGNATURES_PATH = "/internal/v1/signatures"
 
 MAX_REQUEST_BYTES = 64 * 1024
 # A calibration has limits for each tensor. Its ledger entry of at most 1 MiB contains it twice.

@@ -1,8 +1,9 @@
-"""Stores secret sketches of every version's delta, so that none is paid twice."""
+"""Stores secret sketches of the versions' deltas, so that none is paid twice."""
 
-import heapq
+import json
 import math
 import sqlite3
+import threading
 import zlib
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
@@ -12,6 +13,8 @@ import numpy as np
 import torch
 
 from mirelay.tasks.metric.metric import Metric
+from mirelay.validation import signature_table
+from mirelay.validation.signature_table import SIGNATURE_BIT_COUNT, SignatureTable
 from mirelay.weights.model_weights import FloatArray
 
 MAX_UNDONE_COUNT = 256
@@ -20,13 +23,17 @@ METRIC_POWERS = (0.0, -0.5, 0.5, 1.0)
 FILTERED_POWER, WHITENED_POWER = -0.5, 0.5
 
 _COMPARED_VERSION_COUNT = 448  # Turns apply little of the flat directions, which stay downhill.
-_KEPT_DIRECTION_COUNT = 512  # Each has 131 kB. An older one is recomputed if it is undone.
+_KEPT_DIRECTION_COUNT = 512  # Each has 131 kB.
+_KEPT_UNDONE_COUNT = 1024  # The newest undone versions keep their directions too.
+_MIN_COPY_COSINE = 0.5  # An older undone version is compared only above it.
 _SUMS_PER_DOUBLING = 16  # Of the version. Older directions are kept only in these sums.
-_SEARCHED_VERSION_COUNT = 65_536  # For a copy, by signature. That takes under a second.
 _SKETCH_SIZE = 16384
-_SIGNATURE_BIT_COUNT = 512
 _PARAMETERS_PER_DIRECTION = 16  # A longer basis would span every delta of a very small model.
 # `signature` is NULL until the version has been read. `checksum` includes the seed and `is_undone`.
+_KEPT_UNDONE = (
+    "SELECT version FROM deltas WHERE is_undone = 1 "
+    f"ORDER BY version DESC LIMIT {_KEPT_UNDONE_COUNT}"
+)
 _SCHEMA = """
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = NORMAL;
@@ -52,7 +59,8 @@ class Sketch(NamedTuple):
 class DeltaHistory:
     """`seed` must be secret, because a small change can cancel a known projection.
 
-    An existing file keeps its seed. With a file, the memory does not grow with the versions.
+    An existing file keeps its seed. It forgets all but the trend of the versions that are not
+    searched for a copy, so neither memory nor disk grows with the chain.
     Reading a damaged row raises `sqlite3.DatabaseError`.
     """
 
@@ -69,6 +77,8 @@ class DeltaHistory:
         generator = np.random.default_rng(self._seed)
         self._signs = 2 * generator.integers(0, 2, parameter_count, np.int8) - 1
         self._gradient: tuple[Metric, FloatArray, FloatArray] | None = None
+        self._signatures: SignatureTable | None = None  # Loaded by the first search.
+        self._signatures_lock = threading.Lock()
 
     def close(self) -> None:
         self._database.close()
@@ -85,7 +95,7 @@ class DeltaHistory:
         return Sketch(directions, signature)
 
     def create_signature(self, vector: FloatArray) -> bytes:
-        return np.packbits(self.project_vector(vector, _SIGNATURE_BIT_COUNT) > 0).tobytes()
+        return np.packbits(self.project_vector(vector, SIGNATURE_BIT_COUNT) > 0).tobytes()
 
     def project_vector(self, vector: FloatArray, size: int = _SKETCH_SIZE) -> FloatArray:
         """Return a count sketch, which is exact for a vector of at most `size` elements."""
@@ -109,6 +119,10 @@ class DeltaHistory:
             "INSERT INTO deltas VALUES (?, ?, ?, NULL, ?, NULL)",
             (version, weights_hash, is_undone, self._compute_checksum(version, b"") + is_undone),
         )
+        self.delete_older_versions(version - signature_table.SEARCHED_VERSION_COUNT + 1)
+
+    def delete_older_versions(self, first_version: int) -> None:
+        self._database.execute("DELETE FROM deltas WHERE version < ?", (first_version,))
 
     def add_sketch(self, version: int, sketch: Sketch) -> None:
         for power, direction in sketch.directions.items():
@@ -117,17 +131,22 @@ class DeltaHistory:
             "UPDATE deltas SET signature = ?, checksum = ? + is_undone WHERE version = ?",
             (sketch.signature, self._compute_checksum(version, sketch.signature), version),
         )
+        with self._signatures_lock:
+            if self._signatures:
+                self._signatures.add_signatures(version, sketch.signature)
         expired = self._list_versions(
             "SELECT DISTINCT version FROM directions WHERE version BETWEEN 1 AND ? "
-            "AND version NOT IN (SELECT version FROM deltas WHERE is_undone = 1)",
+            f"AND version NOT IN ({_KEPT_UNDONE})",
             (version - self.audit_lag - _KEPT_DIRECTION_COUNT,),
         )
         for item, direction in self.load_directions(expired, 0.0).items():
-            key = -1 - int(_SUMS_PER_DOUBLING * math.log2(item))
-            self._store_direction(
-                key, 0.0, direction + self.load_directions([key], 0.0).get(key, 0)
-            )
+            self.add_to_trend(item, direction)
         self._database.executemany("DELETE FROM directions WHERE version = ?", zip(expired))
+
+    def add_to_trend(self, version: int, direction: FloatArray) -> None:
+        """Add the sketch of a delta up to `version` to the sum of its interval."""
+        key = -1 - int(_SUMS_PER_DOUBLING * math.log2(version))
+        self._store_direction(key, 0.0, direction + self.load_directions([key], 0.0).get(key, 0))
 
     def mark_undone(self, first_version: int, last_version: int, undoing_version: int) -> None:
         """An undone delta keeps its pay, and it can improve the model again at any later time."""
@@ -145,6 +164,7 @@ class DeltaHistory:
         )
         self._database.execute("DELETE FROM directions WHERE version = ?", (version,))
         self._database.execute("DELETE FROM deltas WHERE version = ?", (version,))
+        self._signatures = None
 
     def find_last_version(self) -> tuple[int, str] | None:
         """Return the highest version and its `weights_hash`."""
@@ -153,21 +173,25 @@ class DeltaHistory:
         return row
 
     def list_undone_versions(self) -> list[int]:
-        return self._list_versions("SELECT version FROM deltas WHERE is_undone = 1")
+        """Return the newest, which are compared by direction."""
+        return self._list_versions(_KEPT_UNDONE)
 
-    def list_unread_versions(self) -> list[int]:
-        return self._list_versions("SELECT version FROM deltas WHERE signature IS NULL")
+    def list_unread_versions(self, first_version: int, last_version: int) -> list[int]:
+        query = "SELECT version FROM deltas WHERE signature IS NULL AND version BETWEEN ? AND ?"
+        return self._list_versions(query, (first_version, last_version))
 
-    def list_incomplete_versions(self, parent_version: int, min_power_count: int = 1) -> list[int]:
-        """Return those that are unread, or compared by direction with too few powers stored."""
-        versions = self._list_versions(
-            "SELECT version FROM (SELECT version FROM deltas WHERE is_undone = 1 "
-            "UNION SELECT version FROM deltas WHERE version BETWEEN ? AND ?) AS compared "
-            "WHERE (SELECT count(*) FROM directions WHERE version = compared.version) < ?",
-            (parent_version - _COMPARED_VERSION_COUNT + 1, parent_version, min_power_count),
+    def list_compared_versions(self, parent_version: int) -> range:
+        """Return the versions whose deltas a validator reads before it audits, oldest first."""
+        return range(max(parent_version - _COMPARED_VERSION_COUNT, 0) + 1, parent_version + 1)
+
+    def list_incomplete_versions(self, versions: Iterable[int], power_count: int = 1) -> list[int]:
+        """Return those of `versions` that are unread, or have too few directions stored."""
+        return self._list_versions(
+            "SELECT version FROM deltas WHERE version IN (SELECT value FROM json_each(?)) AND ("
+            "signature IS NULL "
+            "OR (SELECT count(*) FROM directions WHERE version = deltas.version) < ?)",
+            (json.dumps([*versions]), power_count),
         )
-        versions += self.list_unread_versions()
-        return sorted({version for version in versions if version <= parent_version})
 
     def list_recent_versions(self, parent_version: int) -> range:
         """Return the versions whose directions an audit compares, newest first."""
@@ -175,18 +199,21 @@ class DeltaHistory:
 
     def find_nearest_undone(self, signature: bytes, parent_version: int) -> dict[int, float]:
         """Return the estimated absolute cosines of the undone versions that have the largest."""
-        cosines = self._estimate_cosines(signature, parent_version, "is_undone = 1")
+        if not (kept_versions := self.list_undone_versions()):
+            return {}
+        versions, cosines = self._get_signatures().estimate_cosines(signature, parent_version)
+        query = "SELECT 1 FROM deltas WHERE version = ? AND is_undone = 1"
+        is_compared = np.isin(versions, kept_versions)
+        for index in np.flatnonzero((cosines > _MIN_COPY_COSINE) & (versions < kept_versions[0])):
+            row = self._database.execute(query, (int(versions[index]),)).fetchone()
+            is_compared[index] = row is not None
+        pairs = zip(cosines[is_compared].tolist(), versions[is_compared].tolist(), strict=True)
         count = min(MAX_UNDONE_COUNT, self.max_basis_size)
-        return {version: cosine for cosine, version in heapq.nlargest(count, cosines)}
+        return {version: cosine for cosine, version in sorted(pairs, reverse=True)[:count]}
 
     def estimate_max_cosine(self, signature: bytes, parent_version: int) -> float:
         """Return the largest absolute Euclidean cosine with any power of a searched delta."""
-        start = max(parent_version - _SEARCHED_VERSION_COUNT, 0)
-        query = "SELECT count(*) + ?1 = ifnull(max(version), ?1) FROM deltas WHERE version > ?1"
-        if self._database.execute(query, (start,)).fetchone() != (1,):
-            raise sqlite3.DatabaseError("the table deltas lacks a version")
-        cosines = self._estimate_cosines(signature, parent_version, f"version > {start}")
-        return max(cosines, default=(0.0, 0))[0]
+        return self._get_signatures().estimate_max_cosine(signature, parent_version)
 
     def load_directions(self, versions: Iterable[int], power: float) -> dict[int, FloatArray]:
         """Return the stored ones, by version."""
@@ -220,31 +247,29 @@ class DeltaHistory:
             (version, power, self._compute_checksum((version, power), data), data),
         )
 
-    def _estimate_cosines(
-        self, signature: bytes, parent_version: int, condition: str
-    ) -> Iterable[tuple[float, int]]:
+    def _get_signatures(self) -> SignatureTable:
+        with self._signatures_lock:
+            self._signatures = self._signatures or self._load_signatures()
+            return self._signatures
+
+    def _load_signatures(self) -> SignatureTable:
+        table, last_version = SignatureTable(len(self._signs), len(METRIC_POWERS)), 0
         rows = self._database.execute(
             "SELECT version, is_undone = 1, CAST(ifnull(signature, '') AS BLOB), checksum "
-            f"FROM deltas WHERE {condition} AND version <= ?",
-            (parent_version,),
+            "FROM deltas ORDER BY version"
         )
-        for version, is_undone, data, checksum in rows:
+        for version, is_undone, data, checksum in rows.fetchall():
+            if last_version not in (0, version - 1):
+                raise sqlite3.DatabaseError("the table deltas lacks a version")
             if checksum != self._compute_checksum(version, data) + bool(is_undone):
                 raise sqlite3.DatabaseError(f"the signature of version {version} is damaged")
             if data:
-                yield compare_signatures(signature, data, len(self._signs)), version
+                table.add_signatures(version, data)
+            last_version = version
+        return table
 
-    def _list_versions(self, query: str, parameters: Sequence[int] = ()) -> list[int]:
+    def _list_versions(self, query: str, parameters: Sequence[object] = ()) -> list[int]:
         return sorted(version for (version,) in self._database.execute(query, parameters))
 
     def _compute_checksum(self, key: int | tuple[int, float], data: bytes) -> int:
         return zlib.crc32(data, zlib.crc32(repr((self._seed, key)).encode()))
-
-
-def compare_signatures(signature: bytes, others: bytes, parameter_count: int) -> float:
-    """Return the largest estimated absolute cosine with one of the concatenated `others`."""
-    bits, size = int.from_bytes(signature), len(signature)
-    angle_per_bit = math.pi / min(_SIGNATURE_BIT_COUNT, parameter_count)
-    values = (int.from_bytes(others[start:][:size]) for start in range(0, len(others), size))
-    cosines = (abs(math.cos(angle_per_bit * (bits ^ value).bit_count())) for value in values)
-    return max(cosines, default=0.0)

@@ -1,8 +1,10 @@
-"""Scores accepted turns, against the history of all earlier deltas."""
+"""Scores accepted turns, against the history of earlier deltas."""
 
 import asyncio
+from collections import deque
 
 from mirelay.client.network_client import NetworkClient
+from mirelay.protocol.api import MAX_PAGE_SIZE
 from mirelay.protocol.commands import ReportAudit
 from mirelay.protocol.pay import LEVEL_MICROS
 from mirelay.protocol.records import Turn
@@ -11,12 +13,10 @@ from mirelay.tasks.metric.metric import Metric
 from mirelay.validation.public_limits import GateLimits
 from mirelay.validation.scoring import TurnScorer
 from mirelay.validation.secret_gradient import SecretGradient
-from mirelay.validation.shared_signatures import SharedSignature
+from mirelay.validation.shared_signatures import SharedSignatures
 from mirelay.validator.delta_recorder import DeltaRecorder
 from mirelay.validator.worker import Worker
 from mirelay.weights.model_weights import Weights
-
-_MAX_REQUEST_COUNT = 8
 
 
 class AuditDeclinedError(Exception):
@@ -26,22 +26,23 @@ class AuditDeclinedError(Exception):
 class Auditor:
     def __init__(self, client: NetworkClient, recorder: DeltaRecorder) -> None:
         self._client, self._recorder = client, recorder
-        # By version: its `weights_hash`, and its audit's `delta_signature` or "".
-        self._signatures: dict[int, tuple[str, str]] = {}
-        self._declined_turn_ids: set[int] = set()
+        self._signatures: tuple[object, SharedSignatures] | None = None  # With what it depends on.
+        self._next_version = 1  # No earlier one still needs its signature from the ledger.
+        self._signatures_lock = asyncio.Lock()
+        self._declined_turn_ids = deque[int](maxlen=MAX_PAGE_SIZE)
         self._scorer: TurnScorer | None = None
 
-    async def check_history(self, turn: Turn, metric: Metric) -> None:
-        """Raise `AuditDeclinedError` once for each turn, if an earlier delta cannot be read.
+    async def check_history(self, turn: Turn, worker: Worker, metric: Metric) -> None:
+        """Raise `AuditDeclinedError` once for each turn, if an earlier delta is still unread.
 
         Another validator may have read it. If none has, waiting would stop the chain.
         """
         await self._recorder.prepare_audit(turn.parent_version, metric)
-        with self._recorder.open_history(metric) as history:
-            versions = history.list_incomplete_versions(turn.parent_version)
-        if versions and turn.turn_id not in self._declined_turn_ids:
-            self._declined_turn_ids.add(turn.turn_id)
-            raise AuditDeclinedError(f"the deltas of {len(versions)} versions are unavailable")
+        await self.fetch_signatures(worker, turn.parent_version, metric)
+        count = self._recorder.count_missing_versions(turn.parent_version, metric)
+        if count and turn.turn_id not in self._declined_turn_ids:
+            self._declined_turn_ids.append(turn.turn_id)
+            raise AuditDeclinedError(f"the deltas of {count} versions are unread")
 
     async def audit_turn(
         self,
@@ -62,15 +63,12 @@ class Auditor:
             )
         await self._recorder.prepare_audit(version, metric)
         with self._recorder.open_history(metric) as history:
-            unread = [item for item in history.list_unread_versions() if item <= version]
             measurement = await worker.run_function(
                 self._scorer.measure_turn, history, version, delta, limits.reference_norm
             )
-        signature = await worker.run_function(
-            SharedSignature, metric, delta, worker.create_generator
-        )
-        cosine = await worker.run_function(
-            signature.estimate_max_cosine, await self._fetch_signatures(unread)
+        signatures = await self.fetch_signatures(worker, version, metric)
+        signature, cosine = await worker.run_function(
+            signatures.sign_delta, metric, delta, version, turn.version_hash or ""
         )
         level, *percents = measurement._replace(
             cosine=max(measurement.cosine, cosine)
@@ -80,24 +78,36 @@ class Auditor:
             compute_subject_hash(turn),
             level * LEVEL_MICROS,
             gradient.example_count,
-            signature.encrypt_signature(turn.version_hash or ""),
+            signature,
             *percents,
         )
 
-    async def _fetch_signatures(self, versions: list[int]) -> dict[str, str]:
-        """Return the ledger's signatures of `versions`, by `weights_hash`. It needs no archive."""
-        cached = self._signatures
-        cached = self._signatures = {item: cached[item] for item in versions if item in cached}
-        missing = [item for item in versions if item not in cached]
-        for start in range(0, len(missing), _MAX_REQUEST_COUNT):
-            batch = missing[start : start + _MAX_REQUEST_COUNT]
-            await asyncio.gather(*map(self._fetch_signature, batch))
-        return {weights_hash: text for weights_hash, text in cached.values() if text}
-
-    async def _fetch_signature(self, version: int) -> None:
-        (record,) = await self._client.get_versions(version, 1)
-        turn = await self._client.get_turn(record.turn_id) if record.turn_id else None
-        if turn and turn.audit:
-            self._signatures[version] = record.weights_hash, turn.audit.delta_signature or ""
-        elif turn is None or turn.settlement:
-            self._signatures[version] = record.weights_hash, ""
+    async def fetch_signatures(
+        self, worker: Worker, last_version: int, metric: Metric
+    ) -> SharedSignatures:
+        """Return the ledger's signatures of the unread versions. It needs no archive."""
+        async with self._signatures_lock:
+            with self._recorder.open_history(metric) as history:
+                key = history, worker.secret_data_hash
+                if self._signatures is None or self._signatures[0] != key:
+                    arguments = metric.manifest.parameter_count, worker.create_generator
+                    self._signatures = key, await asyncio.to_thread(SharedSignatures, *arguments)
+                    self._next_version = 1
+                unread = set(history.list_unread_versions(self._next_version, last_version))
+                indexed_version, _ = history.find_last_version() or (0, "")
+            signatures, next_version = self._signatures[1], min(last_version, indexed_version) + 1
+            for page in sorted({version // MAX_PAGE_SIZE for version in unread}):
+                start = max(page * MAX_PAGE_SIZE, self._next_version)
+                count = min((page + 1) * MAX_PAGE_SIZE, last_version + 1) - start
+                items = await self._client.get_signatures(start, count)
+                for version, (weights_hash, text) in enumerate(items, start):
+                    if text is None:
+                        next_version = min(next_version, version)
+                    elif version in unread and not signatures.add_signature(
+                        version, weights_hash, text
+                    ):
+                        self._recorder.unsigned_versions.add(version)
+                if len(items) < count:  # That replica lags.
+                    next_version = min(next_version, start + len(items))
+            self._next_version = max(self._next_version, next_version)
+            return signatures

@@ -11,10 +11,12 @@ import numpy as np
 
 from mirelay.client.errors import InvalidResponseError
 from mirelay.client.network_client import NetworkClient
+from mirelay.ledger.lineage import CHECKPOINT_INTERVAL
 from mirelay.protocol.api import MAX_PAGE_SIZE
 from mirelay.protocol.records import Version
 from mirelay.tasks.metric.metric import Metric
 from mirelay.tasks.photos.cache import is_damage_error
+from mirelay.validation import signature_table
 from mirelay.validation.delta_history import METRIC_POWERS, DeltaHistory
 from mirelay.validation.undone_copies import list_baseline_versions
 from mirelay.validator.lost_versions import LostVersions
@@ -23,12 +25,15 @@ from mirelay.validator.replay import VersionReplay
 from mirelay.validator.versions import VersionReader
 
 _GATE_LAG = 4  # The background may not have read so many versions yet. A gate does without them.
-_MAX_PENDING_COUNT = 64  # Of versions that an audit may have to read first.
+_MAX_PENDING_COUNT = 16  # Of versions that an audit may have to read first.
+_BLOCK_SIZE = 128  # A replay reads the newest block first, and each needs a snapshot.
+_TREND_PART_COUNT = 4
 
 
 class DeltaRecorder:
-    """The history is a cache. A missing or damaged file is rebuilt by replaying every version.
+    """The history is a cache. A missing or damaged file is rebuilt from the recent versions.
 
+    The ledger's signatures stand in for the older ones (journal/validator-start.md).
     A version that the archive does not supply stays unread, and `retry_versions` reads it later.
     """
 
@@ -52,6 +57,8 @@ class DeltaRecorder:
         self._path, self._generator = path, np.random.default_rng(seed)
         self._history: DeltaHistory | None = None
         self._skipped_versions: set[int] = set()
+        self.unsigned_versions: set[int] = set()  # Unread, and without a signature in the ledger.
+        self._history_with_trend: DeltaHistory | None = None
         self._pending_count = self._verified_version = 0
         self._index_lock, self._replay_lock = asyncio.Lock(), asyncio.Lock()
 
@@ -60,52 +67,82 @@ class DeltaRecorder:
         """Whether audits would wait, so that other validators should take them."""
         return self._pending_count > _MAX_PENDING_COUNT
 
+    async def index_versions(self, last_version: int, metric: Metric) -> None:
+        """Determine `is_replaying`, without reading a delta."""
+        await self._index_versions(last_version, metric)
+        with self.open_history(metric) as history:
+            self._pending_count = len(self._list_pending_versions(history, last_version))
+
     async def record_versions(self, last_version: int, metric: Metric) -> None:
-        """Read everything that the audit of a child of `last_version` compares."""
+        """Read the recent versions, which the audit of a child of `last_version` compares."""
         await self._index_versions(last_version, metric)
         async with self._replay_lock:
             with self.open_history(metric) as history:
-                versions = self._exclude_skipped(history.list_incomplete_versions(last_version))
+                versions = self._list_pending_versions(history, last_version)
+                if len(versions) > _BLOCK_SIZE:
+                    versions.sort(key=lambda version: -((version - 1) // _BLOCK_SIZE))
                 try:
                     pending = self._track_pending(versions)
                     await self._read_versions(history, metric, pending, self._reader, self._may_run)
                 finally:
                     self._pending_count = 0
+                await self._read_trend(history, history.list_compared_versions(last_version).start)
+
+    def count_missing_versions(self, parent_version: int, metric: Metric) -> int:
+        """Count those that a validator with the complete history would compare better."""
+        with self.open_history(metric) as history:
+            undone = (item for item in history.list_undone_versions() if item <= parent_version)
+            compared = *history.list_compared_versions(parent_version), *undone
+            return len(history.list_incomplete_versions(compared)) or len(self.unsigned_versions)
 
     async def prepare_audit(self, parent_version: int, metric: Metric) -> None:
-        """Also keep these directions while the head advances, since the next audits need them."""
+        """Also keep these directions while the head advances, since the next audits need them.
+
+        It does not wait for a long replay.
+        """
         with self.open_history(metric) as history:
             last_version, _ = history.find_last_version() or (0, "")
             history.audit_lag = max(last_version - parent_version, 0)
-        await self.record_versions(parent_version, metric)
+        read_versions = self._index_versions if self.is_replaying else self.record_versions
+        await read_versions(parent_version, metric)
 
     async def record_undone_versions(self, last_version: int, metric: Metric) -> bool:
-        """Return whether any exists, and read what `UndoneCopyTest` needs, ahead of a replay."""
+        """Return whether any exists, and read the recent ones that `UndoneCopyTest` needs."""
         await self._index_versions(last_version, metric)
         with self.open_history(metric) as history:
             if not (undone := history.list_undone_versions()):
                 return False
             baseline = list_baseline_versions(history, last_version)
             compared = {*undone, *(item for item in baseline if item < last_version - _GATE_LAG)}
-            versions = [item for item in history.list_unread_versions() if item in compared]
+            start = history.list_compared_versions(last_version).start
+            unread = history.list_unread_versions(start, last_version)
+            versions = [item for item in unread if item in compared]
             if versions := self._exclude_skipped(versions):
                 reader = self._create_reader("undone-weights", self._lost_versions)
                 await self._read_versions(history, metric, versions, reader, None)
         return True
 
     async def retry_versions(self, last_version: int, metric: Metric) -> bool:
-        """Read the skipped versions. No job waits. Return whether any remains."""
+        """Read the skipped, undone and unsigned versions, and return whether any remains.
+
+        No job waits for it.
+        """
         with self.open_history(metric) as history:
-            versions = set(history.list_incomplete_versions(last_version, len(METRIC_POWERS)))
-            pending = self._exclude_skipped(history.list_incomplete_versions(last_version))
-            if not (versions := versions.difference(pending)):
+            undone = (item for item in history.list_undone_versions() if item <= last_version)
+            compared = *history.list_compared_versions(last_version), *undone
+            incomplete = history.list_incomplete_versions(compared, len(METRIC_POWERS))
+            if self.unsigned_versions:
+                self.unsigned_versions &= {*history.list_unread_versions(1, last_version)}
+            pending = set(self._list_pending_versions(history, last_version))
+            unsigned = sorted(self.unsigned_versions.difference(incomplete))[-MAX_PAGE_SIZE:]
+            if not (versions := [item for item in incomplete + unsigned if item not in pending]):
                 return False
             lost_versions = LostVersions(self._client)
             reader = self._create_reader("retried-weights", lost_versions)
             replay = VersionReplay(self._client, reader, lost_versions, fails_fast=False)
             results = [
                 await self._read_version(history, metric, item, replay, self._may_run)
-                for item in sorted(versions)
+                for item in versions
             ]
         return not all(results)
 
@@ -147,17 +184,39 @@ class DeltaRecorder:
         """Return some successors of the last indexed version, or nothing at the end."""
         while True:
             version, weights_hash = history.find_last_version() or (0, "")
+            if version < (start := last_version - signature_table.SEARCHED_VERSION_COUNT):
+                history.delete_older_versions(start + 1)
+                version, weights_hash = start, ""
             if version == last_version == self._verified_version:
                 return []
             count = min(max(last_version - version, 0), MAX_PAGE_SIZE - 1)
             records = list(await self._client.get_versions(version, count + 1))
-            if not version or (records and records[0].weights_hash == weights_hash):
+            if not weights_hash or (records and records[0].weights_hash == weights_hash):
                 break
             history.delete_version(version)  # A restore from a backup has lost it.
         if count and len(records) < 2:
             raise InvalidResponseError(f"The replica has no record of version {version + 1}.")
         self._verified_version = records[-1].version
         return records[1:]
+
+    def _list_pending_versions(self, history: DeltaHistory, last_version: int) -> list[int]:
+        compared = history.list_compared_versions(last_version)
+        return self._exclude_skipped(history.list_incomplete_versions(compared))
+
+    async def _read_trend(self, history: DeltaHistory, stop: int) -> None:
+        """If the version before `stop` is unread, a few sums stand in for the deltas up to it."""
+        if history is self._history_with_trend:
+            return
+        if history.list_unread_versions(stop - 1, stop - 1):
+            replay = VersionReplay(self._client, self._reader, self._lost_versions, fails_fast=True)
+            step = (stop // _TREND_PART_COUNT // CHECKPOINT_INTERVAL or 1) * CHECKPOINT_INTERVAL
+            previous = None
+            for version in (*range(0, stop - 1, step)[:_TREND_PART_COUNT], stop - 1):
+                if (weights := await replay.find_weights(version)) and previous:
+                    sketch = history.project_vector(weights.parameters - previous.parameters)
+                    history.add_to_trend(version, sketch / (np.linalg.norm(sketch) or 1))
+                previous = weights or previous
+        self._history_with_trend = history
 
     def _exclude_skipped(self, versions: Iterable[int]) -> list[int]:
         return [version for version in versions if version not in self._skipped_versions]
@@ -200,4 +259,5 @@ class DeltaRecorder:
             history.add_sketch(version, sketch)
 
         await asyncio.to_thread(add_delta)
+        self.unsigned_versions.discard(version)
         return True

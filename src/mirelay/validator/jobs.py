@@ -85,7 +85,9 @@ class JobRunner:
 
     async def _audit_turn(self, turn: Turn) -> commands.ReportAudit:
         worker, version = self.worker, turn.parent_version
-        await self._auditor.check_history(turn, (await self._terms.fetch_terms(turn)).metric)
+        await self._auditor.check_history(
+            turn, worker, (await self._terms.fetch_terms(turn)).metric
+        )
         terms, limits, parent, child = await self._prepare_turn(turn)
         gradient = await self._gradients.get_audit_gradient(worker, version)
         return await self._auditor.audit_turn(

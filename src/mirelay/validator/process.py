@@ -60,6 +60,7 @@ from mirelay.weights.model_weights import Weights
 
 _HEAD_POLL_INTERVAL_S = 0.5  # A gate replays the versions since the last poll itself.
 _BACKGROUND_POLL_INTERVAL_S = 2.0
+_URGENT_BACKLOG_SHARE = 0.75  # From it on, a validator audits during its replay of the history.
 _LEASE_RENEWAL_S = 1.0
 _RETRY_DELAY_S = 1.0
 _MAX_ARCHIVE_RETRY_DELAY_S = 300.0
@@ -164,6 +165,7 @@ class _Validator:
         self._segments = SegmentPrefetcher(client, self._directory / "uploads")
         self._gated_version = 0  # What this validator's latest gate would have appended.
         self._is_gating = asyncio.Event()
+        self._is_backlog_urgent = False
         self._segment_bytes = 1  # Of the largest segment of the latest job.
         self._disk_error_workers: set[Worker] = set()  # Without a completed job since that error.
         self._health = ValidatorHealth(client, workers, genesis.weights.size_bytes)
@@ -201,7 +203,7 @@ class _Validator:
         await self._wait_for_secret(steering.worker)
         await self._wait_for_secret(undos.worker)
         # The leader assigns turns once a validator polls, so the first poll waits for the replay.
-        await self._prepare_gates(gates)
+        await self._prepare_gates(gates, terms)
         review_worker.copy_backend(gate_worker)
         _logger.info("Ready for jobs.")
         usage = UsageRecorder(self._directory)
@@ -210,7 +212,7 @@ class _Validator:
                 self._follow_head(gates),
                 self._prefetch_terms(terms),
                 self._record_deltas(terms),
-                self._retry_deltas(terms),
+                self._retry_deltas(terms, auditor),
                 self._refresh_gradients(gradients),
                 self._prefetch_segments(),
                 self._serve_jobs(gates, (JobKind.GATE,), usage),
@@ -259,13 +261,15 @@ class _Validator:
                         _logger.error("Taking no jobs: %s", error)
                 await asyncio.sleep(_RETRY_DELAY_S)
 
-    async def _prepare_gates(self, runner: GateRunner) -> None:
+    async def _prepare_gates(self, runner: GateRunner, terms: TermsReader) -> None:
         _logger.info("Replaying the recent versions.")
         while True:
             async with self._recover_from_failure("Replaying the recent versions", runner.worker):
                 await runner.follow_head((await self._client.get_head()).version)
                 # Other validators have advanced the head meanwhile.
-                return await runner.prepare_worker(*await self._load_head())
+                version, head = await self._load_head()
+                await self._recorder.index_versions(version, (await terms.fetch_terms()).metric)
+                return await runner.prepare_worker(version, head)
 
     async def _load_head(self) -> tuple[int, Weights]:
         head = await self._client.get_head()
@@ -284,7 +288,9 @@ class _Validator:
     async def _prefetch_terms(self, terms: TermsReader) -> NoReturn:
         while True:
             async with _suppress_transient_error("Prefetching the metric"):
-                await terms.fetch_terms()
+                await terms.fetch_terms(status := await self._client.get_status())
+                min_backlog = _URGENT_BACKLOG_SHARE * status.parameters.max_audit_backlog
+                self._is_backlog_urgent = status.audit_backlog >= min_backlog
                 await asyncio.sleep(_BACKGROUND_POLL_INTERVAL_S)
 
     async def _record_deltas(self, terms: TermsReader) -> NoReturn:
@@ -294,7 +300,7 @@ class _Validator:
                 await self._recorder.record_versions(version, (await terms.fetch_terms()).metric)
                 await asyncio.sleep(_BACKGROUND_POLL_INTERVAL_S)
 
-    async def _retry_deltas(self, terms: TermsReader) -> NoReturn:
+    async def _retry_deltas(self, terms: TermsReader, auditor: Auditor) -> NoReturn:
         delay_s = _BACKGROUND_POLL_INTERVAL_S
         while True:
             await asyncio.sleep(delay_s)
@@ -302,7 +308,10 @@ class _Validator:
                 delay_s = min(2 * delay_s, _MAX_ARCHIVE_RETRY_DELAY_S)
                 version = (await self._client.get_head()).version
                 metric = (await terms.fetch_terms()).metric
-                if not await self._recorder.retry_versions(version, metric):
+                await auditor.fetch_signatures(self._gate_worker, version, metric)
+                if self._recorder.is_replaying or not await self._recorder.retry_versions(
+                    version, metric
+                ):
                     delay_s = _BACKGROUND_POLL_INTERVAL_S
 
     async def _refresh_gradients(self, gradients: GradientCache) -> NoReturn:
@@ -355,7 +364,8 @@ class _Validator:
 
     async def _poll_job(self, runner: _Runner, kinds: tuple[JobKind, ...]) -> Job | None:
         """Prepare the next gate during the poll, or an unprepared validator would take it."""
-        skipped_kind = JobKind.AUDIT if self._recorder.is_replaying else None
+        skips_audits = self._recorder.is_replaying and not self._is_backlog_urgent
+        skipped_kind = JobKind.AUDIT if skips_audits else None
         poll = asyncio.create_task(
             self._client.poll_job(
                 secret_data_hash=runner.worker.secret_data_hash,

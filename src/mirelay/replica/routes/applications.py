@@ -6,6 +6,7 @@ import aiohttp
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from mirelay.protocol.api import SIGNATURES_PATH
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.replica.blobs.averages import AverageStore
 from mirelay.replica.blobs.checkpoint_manager import CheckpointManager
@@ -99,6 +100,7 @@ def create_applications(
             web.post(POLL_BATCH_PATH, presence_api.post_batch),
             web.post(REQUEST_BATCH_PATH, write_api.post_batch),
             web.get(BLOB_PATH, read_api.get_any_blob),
+            web.get(SIGNATURES_PATH, read_api.get_signatures),
         ]
     )
     internal_app.add_routes(route for route in routes if route.path != BLOB_PATH)

@@ -9,6 +9,7 @@ from msgspec.structs import asdict
 
 from mirelay.ledger.books import get_sponsored_account
 from mirelay.ledger.overview import create_network_status
+from mirelay.ledger.signatures import list_signatures
 from mirelay.ledger.state import LedgerState
 from mirelay.ledger.statement import create_statement
 from mirelay.protocol import api
@@ -123,6 +124,10 @@ class ReadApi:
     async def get_versions(self, request: web.Request) -> web.Response:
         start, count = _parse_page(request, first_index=0)
         return create_json_response(self._state.versions[start : start + count])
+
+    async def get_signatures(self, request: web.Request) -> web.Response:
+        start, count = _parse_page(request, first_index=0)
+        return create_json_response(list_signatures(self._state, start, count))
 
     async def get_segment(self, request: web.Request) -> Download:
         """The request for the head's child is held, so that a member needs no round trip."""

@@ -6,7 +6,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
 from mirelay.consensus.transport import CONSENSUS_PATH
-from mirelay.protocol.api import JOBS_PATH, PROBLEMS_PATH, UPLOADS_PATH
+from mirelay.protocol.api import JOBS_PATH, PROBLEMS_PATH, SIGNATURES_PATH, UPLOADS_PATH
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Role
 from mirelay.replica.routes.batches import POLL_BATCH_PATH, REQUEST_BATCH_PATH
@@ -21,6 +21,7 @@ _ROLES_BY_PATH: Mapping[str, Collection[Role]] = {
     UPLOADS_PATH: {Role.REPLICA, Role.VALIDATOR},
     JOBS_PATH: {Role.VALIDATOR},
     PROBLEMS_PATH: {Role.VALIDATOR},
+    SIGNATURES_PATH: {Role.VALIDATOR},
 }
 
 
