@@ -26,5 +26,5 @@ async def test_gradient_is_refreshed_at_growing_intervals(monkeypatch, has_audit
         if has_audits:
             await cache.get_audit_gradient(worker, version)
     assert versions == expected
-    assert await cache.find_gradient(worker, expected[-1] + 71) is gradient
-    assert await cache.find_gradient(worker, expected[-1] + 72) is None
+    assert await cache.find_gradient(worker, expected[-1] + 143) is gradient
+    assert await cache.find_gradient(worker, expected[-1] + 144) is None

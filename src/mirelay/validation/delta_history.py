@@ -99,10 +99,10 @@ class DeltaHistory:
 
     def project_vector(self, vector: FloatArray, size: int = _SKETCH_SIZE) -> FloatArray:
         """Return a count sketch, which is exact for a vector of at most `size` elements."""
-        size, signed = min(size, len(vector)), vector * self._signs
-        remainder = len(vector) % size
-        result: FloatArray = signed[remainder:].reshape(-1, size).sum(axis=0)
-        result[:remainder] += signed[:remainder]
+        remainder = len(vector) % (size := min(size, len(vector)))
+        rows, signs = (item[remainder:].reshape(-1, size) for item in (vector, self._signs))
+        result: FloatArray = np.einsum("ij,ij->j", rows, signs)  # It needs no large temporary.
+        result[:remainder] += vector[:remainder] * self._signs[:remainder]
         return result
 
     def project_gradient(self, metric: Metric, gradient: FloatArray) -> FloatArray:

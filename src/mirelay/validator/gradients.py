@@ -1,7 +1,7 @@
 """The recent gradients of the secret loss, which gates and audits share."""
 
 import asyncio
-from collections import deque
+import math
 from dataclasses import dataclass
 
 from mirelay.validation.secret_gradient import (
@@ -12,9 +12,9 @@ from mirelay.validation.secret_gradient import (
 from mirelay.validator.versions import VersionReader
 from mirelay.validator.worker import Worker
 
-_MAX_GRADIENT_COUNT = 2  # Audits lag behind the gate.
-_MAX_INTERVAL_COUNT = 3  # The age at which a gradient is no longer used.
-_GATE_INTERVAL_COUNT = 2  # The age at which a validator without audits refreshes it.
+# Ages, in intervals. A validator without audits refreshes later, and an overloaded one later still.
+_GATE_INTERVAL_COUNT, _OVERLOAD_INTERVAL_COUNT = 2, 4
+_MAX_INTERVAL_COUNT = 6  # A gate uses no older gradient.
 
 
 @dataclass
@@ -30,35 +30,43 @@ class GradientCache:
 
     def __init__(self, reader: VersionReader) -> None:
         self._reader = reader
-        self._entries = deque[_Entry](maxlen=_MAX_GRADIENT_COUNT)
+        self._entries = list[_Entry]()  # The newest two, and the one of the audits, which lag.
         self._lock = asyncio.Lock()
         self._audited_version = -1  # The parent of the latest audited turn.
+        self._audit_gradient: SecretGradient | None = None
 
     async def find_gradient(
-        self, worker: Worker, version: int, interval_count: int = _MAX_INTERVAL_COUNT
+        self, worker: Worker, version: int, interval_count: float = _MAX_INTERVAL_COUNT
     ) -> SecretGradient | None:
         """Return the newest gradient for a child of `version`, without waiting for one."""
         for entry in sorted(self._entries, key=lambda item: item.version)[::-1]:
             if entry.secret_data_hash != worker.secret_data_hash:
                 continue
             max_count = interval_count * compute_gradient_interval(entry.version)
-            if entry.version <= version < entry.version + max_count:
-                for ancestor in entry.descendant_version, entry.version:
-                    if await self._is_ancestor(ancestor, version):
-                        entry.descendant_version = max(entry.descendant_version, version)
-                        return entry.gradient
+            if entry.version <= version < entry.version + max_count and (
+                await self._is_ancestor(*sorted((entry.descendant_version, version)))
+                or await self._is_ancestor(entry.version, version)
+            ):
+                entry.descendant_version = max(entry.descendant_version, version)
+                return entry.gradient
         return None
 
     async def get_audit_gradient(self, worker: Worker, version: int) -> SecretGradient:
+        """The chain waits for audits, so a gradient of any age is better than a refresh."""
         self._audited_version = version
-        gradient = await self.find_gradient(worker, version)
-        return gradient or await self.refresh_gradient(worker, version)
+        gradient = await self.find_gradient(worker, version, math.inf)
+        self._audit_gradient = gradient or await self.refresh_gradient(worker, version)
+        return self._audit_gradient
 
-    async def refresh_gradient(self, worker: Worker, version: int) -> SecretGradient:
+    async def refresh_gradient(
+        self, worker: Worker, version: int, *, is_overloaded: bool = False
+    ) -> SecretGradient:
         """Compute a gradient at `version`, unless a recent one exists."""
         async with self._lock:
             last_version = max((entry.version for entry in self._entries), default=0)
             interval_count = 1 if self._audited_version >= last_version else _GATE_INTERVAL_COUNT
+            if is_overloaded:
+                interval_count = _OVERLOAD_INTERVAL_COUNT
             if gradient := await self.find_gradient(worker, version, interval_count):
                 return gradient
             (record,) = await self._reader.list_lineage(version, 1)
@@ -74,7 +82,9 @@ class GradientCache:
                 )
                 return _Entry(worker.secret_data_hash, record.version, gradient, record.version)
 
-            self._entries.append(entry := await worker.run_function(compute_entry))
+            entry = await worker.run_function(compute_entry)
+            lagging = [item for item in self._entries[:-1] if item.gradient is self._audit_gradient]
+            self._entries = [*lagging, *self._entries[-1:], entry]
             return entry.gradient
 
     async def _is_ancestor(self, ancestor: int, version: int) -> bool:

@@ -47,6 +47,7 @@ from mirelay.validator.gates import GateRunner
 from mirelay.validator.gradients import GradientCache
 from mirelay.validator.health import ValidatorHealth, check_disk
 from mirelay.validator.jobs import JobRunner
+from mirelay.validator.load_policy import LoadPolicy
 from mirelay.validator.lost_versions import LostVersions
 from mirelay.validator.secret_data import has_rotated_data
 from mirelay.validator.segments import SegmentPrefetcher
@@ -60,7 +61,6 @@ from mirelay.weights.model_weights import Weights
 
 _HEAD_POLL_INTERVAL_S = 0.5  # A gate replays the versions since the last poll itself.
 _BACKGROUND_POLL_INTERVAL_S = 2.0
-_URGENT_BACKLOG_SHARE = 0.75  # From it on, a validator audits during its replay of the history.
 _LEASE_RENEWAL_S = 1.0
 _RETRY_DELAY_S = 1.0
 _MAX_ARCHIVE_RETRY_DELAY_S = 300.0
@@ -165,7 +165,7 @@ class _Validator:
         self._segments = SegmentPrefetcher(client, self._directory / "uploads")
         self._gated_version = 0  # What this validator's latest gate would have appended.
         self._is_gating = asyncio.Event()
-        self._is_backlog_urgent = False
+        self._load = LoadPolicy()
         self._segment_bytes = 1  # Of the largest segment of the latest job.
         self._disk_error_workers: set[Worker] = set()  # Without a completed job since that error.
         self._health = ValidatorHealth(client, workers, genesis.weights.size_bytes)
@@ -205,6 +205,7 @@ class _Validator:
         # The leader assigns turns once a validator polls, so the first poll waits for the replay.
         await self._prepare_gates(gates, terms)
         review_worker.copy_backend(gate_worker)
+        await self._prepare_gradient(gradients)
         _logger.info("Ready for jobs.")
         usage = UsageRecorder(self._directory)
         try:
@@ -271,6 +272,12 @@ class _Validator:
                 await self._recorder.index_versions(version, (await terms.fetch_terms()).metric)
                 return await runner.prepare_worker(version, head)
 
+    async def _prepare_gradient(self, gradients: GradientCache) -> None:
+        """A new chain starts once a validator polls, and its first audit needs a gradient."""
+        async with self._recover_from_failure("Computing the secret gradient", self._review_worker):
+            if (await self._client.get_head()).version == 0:
+                await gradients.refresh_gradient(self._review_worker, 0)
+
     async def _load_head(self) -> tuple[int, Weights]:
         head = await self._client.get_head()
         _, weights = await self._head_reader.get_weights(head.version, head.weights_hash)
@@ -288,9 +295,8 @@ class _Validator:
     async def _prefetch_terms(self, terms: TermsReader) -> NoReturn:
         while True:
             async with _suppress_transient_error("Prefetching the metric"):
-                await terms.fetch_terms(status := await self._client.get_status())
-                min_backlog = _URGENT_BACKLOG_SHARE * status.parameters.max_audit_backlog
-                self._is_backlog_urgent = status.audit_backlog >= min_backlog
+                status = await self._client.get_status()
+                self._load.record_status(status, (await terms.fetch_terms(status)).steering.version)
                 await asyncio.sleep(_BACKGROUND_POLL_INTERVAL_S)
 
     async def _record_deltas(self, terms: TermsReader) -> NoReturn:
@@ -323,7 +329,9 @@ class _Validator:
                 worker.copy_backend(self._gate_worker)
                 status = await self._client.get_status()
                 lag = status.audit_backlog if is_first else 0  # The first serves those audits too.
-                await gradients.refresh_gradient(worker, max(status.version - lag, 0))
+                await gradients.refresh_gradient(
+                    worker, max(status.version - lag, 0), is_overloaded=self._load.is_overloaded
+                )
                 is_first = False
                 await asyncio.sleep(_BACKGROUND_POLL_INTERVAL_S)
 
@@ -357,6 +365,11 @@ class _Validator:
                         self._complete_job(runner, job),
                         self._renew_lease(job, kinds),
                         *([self._wait_until_undo_ends(job)] if job.undo else []),
+                        *(
+                            [self._wait_until_deferred(job)]
+                            if job.kind is JobKind.EVALUATION
+                            else []
+                        ),
                         self._health.watch_progress(f"Job {job.job_id}"),
                     )
                     self._disk_error_workers.discard(worker)
@@ -364,13 +377,15 @@ class _Validator:
 
     async def _poll_job(self, runner: _Runner, kinds: tuple[JobKind, ...]) -> Job | None:
         """Prepare the next gate during the poll, or an unprepared validator would take it."""
-        skips_audits = self._recorder.is_replaying and not self._is_backlog_urgent
-        skipped_kind = JobKind.AUDIT if skips_audits else None
+        is_replaying = self._recorder.is_replaying
+        kinds = tuple(
+            item for item in kinds if self._load.allows_job(item, is_replaying=is_replaying)
+        )
+        if not kinds:
+            await asyncio.sleep(_RETRY_DELAY_S)
+            return None
         poll = asyncio.create_task(
-            self._client.poll_job(
-                secret_data_hash=runner.worker.secret_data_hash,
-                kinds=tuple(kind for kind in kinds if kind is not skipped_kind),
-            )
+            self._client.poll_job(secret_data_hash=runner.worker.secret_data_hash, kinds=kinds)
         )
         try:
             if isinstance(runner, GateRunner):
@@ -449,6 +464,12 @@ class _Validator:
                 undo = (await self._client.get_status()).pending_undo
                 if undo is None or undo.version != job.turn.version:
                     return
+
+    async def _wait_until_deferred(self, job: Job) -> None:
+        """Audits wait for an evaluation, because they share its worker."""
+        while self._load.allows_job(job.kind):  # noqa: ASYNC110
+            await asyncio.sleep(_LEASE_RENEWAL_S)
+        _logger.info("Dropping %s, because too many audits are pending.", job.job_id)
 
     async def _complete_job(self, runner: _Runner, job: Job) -> None:
         start_time, start_cpu_s = time.monotonic(), time.process_time()

@@ -144,6 +144,7 @@ class Worker:
         self.may_run = threading.Event()
         self.may_run.set()
         self.is_stopped = False  # Ends a running call at its next batch.
+        self._is_cancelled = threading.Event()  # Does that once its caller has left.
 
     @property
     def forward_count(self) -> int:
@@ -155,7 +156,10 @@ class Worker:
         # A mode can change a custom model's behavior, so that pauses only between batches.
         is_pausable = self._first_worker and self.secret_data_hash and self.runner.is_built_in
 
+        is_cancelled = threading.Event()
+
         def call_function() -> T:
+            self._is_cancelled = is_cancelled
             with PauseMode(self.may_run) if is_pausable else nullcontext():
                 return function(*arguments, **keywords)
 
@@ -163,6 +167,9 @@ class Worker:
         self.pending_call_count += 1
         try:
             return await asyncio.wrap_future(future)
+        except asyncio.CancelledError:
+            is_cancelled.set()
+            raise
         finally:
             self.pending_call_count -= 1
             self._record_step()
@@ -171,7 +178,7 @@ class Worker:
         self.step_count += 1
 
     def _start_batch(self) -> None:
-        if self.is_stopped:
+        if self.is_stopped or self._is_cancelled.is_set():
             raise CancelledError
         self._record_step()
 
