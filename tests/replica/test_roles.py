@@ -23,6 +23,7 @@ EXPECTED_INTERNAL_ROLES = {
     "/internal/v1/uploads": {Role.REPLICA, Role.VALIDATOR},
     "/internal/v1/jobs": {Role.VALIDATOR},
     "/internal/v1/problems": {Role.VALIDATOR},
+    "/internal/v1/signatures": {Role.VALIDATOR},
 }
 
 

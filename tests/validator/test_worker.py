@@ -1,3 +1,5 @@
+import asyncio
+import threading
 from concurrent.futures import CancelledError, ThreadPoolExecutor
 from unittest.mock import AsyncMock, Mock
 
@@ -76,6 +78,26 @@ async def test_worker_counts_before_its_first_load_and_stops_at_a_batch(tmp_path
     worker.is_stopped = True
     with pytest.raises(CancelledError):
         worker.check_evaluation(worker.runner.create_initial_weights(0))
+
+
+async def test_cancelled_call_ends_at_its_next_batch():
+    has_started, may_continue, calls = threading.Event(), threading.Event(), Mock()
+
+    def run_batch():
+        has_started.set()
+        may_continue.wait()
+        worker._start_batch()
+        calls.evaluate()
+
+    with ThreadPoolExecutor(1) as executor:
+        worker = Worker(Mock(), None, executor)
+        task = asyncio.create_task(worker.run_function(run_batch))
+        await asyncio.to_thread(has_started.wait)
+        task.cancel()
+        await asyncio.wait([task])
+        may_continue.set()
+        await worker.run_function(run_batch)
+    assert calls.evaluate.call_count == 1
 
 
 def test_stopped_gradient_does_not_search_for_raising_examples(tmp_path):
