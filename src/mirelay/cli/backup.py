@@ -37,14 +37,20 @@ def backup() -> None:
     is_flag=True,
     help="Ask no replica. The backup may then lack committed entries.",
 )
+@click.option(
+    "--check-all", "is_full_check", is_flag=True, help="Verify all of a large backup, not a sample."
+)
 @json_option
-def create_replica_backup(config: Path, directory: Path, is_offline: bool, as_json: bool) -> None:
+def create_replica_backup(
+    config: Path, directory: Path, is_offline: bool, is_full_check: bool, as_json: bool
+) -> None:
     """Back up the running replica CONFIG. An existing DIRECTORY is updated.
 
     The exit code is 1 unless a majority of the replicas confirms that the backup is current.
     """
     create = create_backup if is_offline else create_confirmed_backup
-    _print_summary("Backed up", create(load_config(config, ReplicaConfig), directory), as_json)
+    summary = create(load_config(config, ReplicaConfig), directory, is_full_check=is_full_check)
+    _print_summary("Backed up", summary, as_json)
 
 
 @backup.command("verify")

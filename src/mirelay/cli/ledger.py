@@ -60,10 +60,21 @@ def accept_restored_ledger(directory: StateDirectory, as_json: bool) -> None:
 
 @ledger.command("verify")
 @click.argument("file", type=click.File("rb"))
+@click.option(
+    "--resume",
+    "progress_directory",
+    type=click.Path(file_okay=False, path_type=Path),
+    help="Store the verified position in this directory, and continue from the one that it has.",
+)
 @json_option
-def verify_entries(file: BinaryIO, as_json: bool) -> None:
+def verify_entries(file: BinaryIO, progress_directory: Path | None, as_json: bool) -> None:
     """Check the hashes, signatures, rules and balances of FILE, without a network."""
-    summary = verify_ledger(file)
+    if progress_directory is None:
+        summary = verify_ledger(file)
+    else:
+        from mirelay.operator.monitoring.ledger_audit import verify_new_entries  # Imports RocksDB.
+
+        summary = verify_new_entries(file, progress_directory)
     text = (
         f"Valid: {summary.entry_count} entries, {summary.turn_count} turns, version "
         f"{summary.version}, and all {summary.books.funded} funded credits are accounted for.\n"

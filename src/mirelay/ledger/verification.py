@@ -5,12 +5,14 @@ from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
+from blake3 import blake3
 
 from mirelay.format1.replay import Replay
 from mirelay.ledger.books import LedgerInvariantError
 from mirelay.ledger.machine import Ledger
 from mirelay.ledger.retired_pay import RetiredPay
 from mirelay.ledger.retired_transfers import check_retired_transfers
+from mirelay.ledger.state import LedgerState
 from mirelay.protocol.api import Books
 from mirelay.protocol.commands import REQUEST_DECODER, CreateNetwork, ReplaceMember, Request
 from mirelay.protocol.entries import (
@@ -18,6 +20,8 @@ from mirelay.protocol.entries import (
     HEAD_STATEMENT_DECODER,
     STORED_ENTRY_DECODER,
     LedgerEntry,
+    StoredEntry,
+    decode_body,
     decode_entry,
 )
 from mirelay.protocol.errors import RequestError
@@ -57,6 +61,12 @@ class VerificationSummary(Message, frozen=True):
     retired_entry_count: int
 
 
+class VerifiedPosition(Message, frozen=True):
+    last_body: bytes
+    lines_hash: str  # Of all lines but the last, which has no `signed_head` in a later export.
+    retired_entry_count: int
+
+
 class _SignatureBatch:
     """Verifies requests in threads, since that is half of the work and releases the GIL.
 
@@ -91,17 +101,37 @@ class _SignatureBatch:
 
 def verify_ledger(lines: Iterable[bytes]) -> VerificationSummary:
     """Check every hash and signature, and decide every entry again."""
+    return resume_verification(lines, None)[0]
+
+
+def resume_verification(
+    lines: Iterable[bytes], start: tuple[VerifiedPosition, LedgerState] | None
+) -> tuple[VerificationSummary, VerifiedPosition, LedgerState]:
+    """`start` is from an earlier result, and its state is advanced. Its lines are only hashed."""
     ledger: Ledger | None = None
     format1_replay, retired_pay, retired_count = Replay(), RetiredPay(), 0
     is_signed, signatures = False, _SignatureBatch()
+    hasher, previous_line, entry_count, start_count = blake3(), b"", 0, 0
+    if start is not None:
+        ledger = Ledger.restore(start[1], decode_body(start[0].last_body))
+        start_count, retired_count = start[1].index, start[0].retired_entry_count
     for line_number, raw_line in enumerate(lines, start=1):
         if not (line := raw_line.removeprefix(codecs.BOM_UTF8).strip()):
+            continue
+        hasher.update(previous_line).update(b"\n")
+        previous_line, entry_count = line, entry_count + 1
+        if entry_count < start_count:
             continue
         try:
             stored_entry = STORED_ENTRY_DECODER.decode(line)
             # An event's deadline is a sum, which the rules do not limit.
             require_unambiguous_json(line, allows_large_integers=True)
             entry = decode_entry(stored_entry)
+            if start and ledger and entry_count == start_count:
+                if (hasher.hexdigest(), entry.body) != (start[0].lines_hash, start[0].last_body):
+                    raise LedgerVerificationError(_describe_other_prefix(start_count))
+                is_signed = _verify_signed_head(ledger, stored_entry)
+                continue
             _check_index(ledger, entry)
             if entry.rules_version < MIN_RULES_VERSION:
                 retired_pay.record_parameters(entry)
@@ -115,9 +145,7 @@ def verify_ledger(lines: Iterable[bytes]) -> VerificationSummary:
                         check_retired_transfers(ledger, entry, retired_pay)
                 signatures.add_entry(line_number, ledger.state.network_id, entry)
             ledger = _apply_entry(ledger, entry)
-            if is_signed := "signed_head" in stored_entry:
-                signed_head = msgspec.convert(stored_entry["signed_head"], SignedMessage)
-                _verify_signed_head(ledger, signed_head)
+            is_signed = _verify_signed_head(ledger, stored_entry)
         except _CONTENT_ERRORS as error:
             signatures.verify_signatures()  # An earlier line may be invalid too.
             raise LedgerVerificationError(f"Line {line_number}: {error}") from error
@@ -125,12 +153,14 @@ def verify_ledger(lines: Iterable[bytes]) -> VerificationSummary:
     signatures.verify_signatures()
     if ledger is None:
         raise LedgerVerificationError("The file has no entries.")
+    if entry_count < start_count:
+        raise LedgerVerificationError(_describe_other_prefix(start_count))
     state = ledger.state
     if not is_signed:
         raise LedgerVerificationError(
             f"The last entry, {state.index}, has no signed_head: the file is truncated."
         )
-    return VerificationSummary(
+    summary = VerificationSummary(
         network_id=state.network_id,
         entry_count=state.index,
         ledger_hash=ledger.last_entry.hash,
@@ -141,6 +171,15 @@ def verify_ledger(lines: Iterable[bytes]) -> VerificationSummary:
         books=state.balances.compute_books(),
         rules_version=state.rules_version,
         retired_entry_count=retired_count,
+    )
+    position = VerifiedPosition(ledger.last_entry.body, hasher.hexdigest(), retired_count)
+    return summary, position, state
+
+
+def _describe_other_prefix(entry_count: int) -> str:
+    return (
+        f"The file does not begin with the {entry_count} lines that were verified earlier. It is "
+        "older, altered or of another history. Verify it without --resume."
     )
 
 
@@ -197,10 +236,14 @@ def _apply_entry(ledger: Ledger | None, entry: LedgerEntry) -> Ledger:
     return Ledger(entry)
 
 
-def _verify_signed_head(ledger: Ledger, signed_head: SignedMessage) -> None:
-    state = ledger.state
+def _verify_signed_head(ledger: Ledger, stored_entry: StoredEntry) -> bool:
+    """Return whether the line has one."""
+    if "signed_head" not in stored_entry:
+        return False
+    state, signed_head = ledger.state, msgspec.convert(stored_entry["signed_head"], SignedMessage)
     if state.find_member(Role.REPLICA, signed_head.signer) is None:
         raise LedgerVerificationError(f"The head's signer {signed_head.signer} is not a replica.")
     statement = signed_head.decode_verified(state.network_id, Purpose.HEAD, HEAD_STATEMENT_DECODER)
     if statement != ledger.create_head_statement():
         raise LedgerVerificationError(f"signed_head does not describe entry {state.index}.")
+    return True

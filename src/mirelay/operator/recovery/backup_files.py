@@ -1,12 +1,27 @@
-"""Copies and verifies the blobs and checkpoints of a backup."""
+"""Copies and verifies the blobs, weights and state of a backup."""
 
 import logging
+import math
+import random
+import shutil
+from contextlib import suppress
 from pathlib import Path
 
+from mirelay.ledger import lineage
+from mirelay.ledger.state import LedgerState
 from mirelay.protocol.types import BlobReference
+from mirelay.replica.blobs.averages import (
+    is_current_average,
+    read_average_index,
+    replace_average_index,
+)
+from mirelay.replica.blobs.rebuilder import is_kept_checkpoint
 from mirelay.replica.disk.data_directory import DataDirectory
+from mirelay.replica.disk.snapshot_database import remove_snapshot
 from mirelay.storage.blobs import BlobStore, get_blob_path, has_file_hash
 from mirelay.storage.snapshots import SnapshotCache, get_snapshot_path, read_snapshot
+
+_MIN_FILE_BYTES = 16_000  # Opening a file takes as long as hashing that many bytes.
 
 _logger = logging.getLogger(__name__)
 
@@ -58,18 +73,67 @@ def has_checkpoint(directory: DataDirectory, weights_hash: str) -> bool:
     return read_snapshot(path, weights_hash) is not None
 
 
-def list_absent_hashes(blobs: list[BlobReference], directory: DataDirectory) -> list[str]:
-    return [
-        blob.hash
-        for blob in blobs
-        if not has_file_hash(get_blob_path(directory.blob_directory, blob.hash), blob.hash)
-    ]
+def copy_caches(state: LedgerState, source: DataDirectory, target: DataDirectory) -> None:
+    """Copy the averages and the other checkpoints, without which a restored replica would replay
+    every version. One that `source` lacks is skipped."""
+    checkpoints, averages = map(
+        SnapshotCache, (target.checkpoint_directory, target.average_directory)
+    )
+    for number in range(state.archived_count, len(state.versions), lineage.CHECKPOINT_INTERVAL):
+        if is_kept_checkpoint(state, version := state.versions[number]):
+            _copy_snapshot(version.weights_hash, source.checkpoint_directory, checkpoints)
+    if items := [
+        item
+        for item in read_average_index(source.average_directory)
+        if is_current_average(state, item)
+        and _copy_snapshot(item.average_hash, source.average_directory, averages)
+    ]:
+        replace_average_index(averages, items)
 
 
-def copy_blobs(blobs: list[BlobReference], source: DataDirectory, target: DataDirectory) -> int:
+def _copy_snapshot(weights_hash: str, directory: Path, target: SnapshotCache) -> bool:
+    if target.get_path(weights_hash) is None and (
+        weights := read_snapshot(get_snapshot_path(directory, weights_hash), weights_hash)
+    ):
+        target.save(weights, weights_hash)
+    return target.get_path(weights_hash) is not None
+
+
+def copy_state(backup: DataDirectory, target: DataDirectory) -> None:
+    """The state is a cache with checksums, so an incomplete copy only costs a replay."""
+    remove_snapshot(directory := target.state_snapshot_path)
+    with suppress(OSError):
+        directory.mkdir()
+        for path in backup.state_snapshot_path.iterdir():
+            shutil.copyfile(path, directory / path.name)
+
+
+def list_absent_hashes(
+    blobs: list[BlobReference], directory: DataDirectory, max_checked_bytes: float = math.inf
+) -> list[str]:
+    """Compare the size of every file, and hash a random sample of about `max_checked_bytes`."""
+    share = max_checked_bytes / sum(max(blob.size_bytes, _MIN_FILE_BYTES) for blob in blobs)
+
+    def is_intact(blob: BlobReference) -> bool:
+        path = get_blob_path(directory.blob_directory, blob.hash)
+        if random.random() < share:
+            return has_file_hash(path, blob.hash)
+        with suppress(OSError):
+            return path.stat().st_size == blob.size_bytes
+        return False
+
+    return [blob.hash for blob in blobs if not is_intact(blob)]
+
+
+def copy_blobs(
+    blobs: list[BlobReference],
+    source: DataDirectory,
+    target: DataDirectory,
+    max_checked_bytes: float = math.inf,
+) -> int:
     """Copy the blobs that `target` has no intact copy of, and return their number."""
     store = BlobStore(target.blob_directory)
-    absent_hashes = list_absent_hashes(blobs, target)
+    absent_hashes = list_absent_hashes(blobs, target, max_checked_bytes)
     for blob_hash in absent_hashes:
         path = get_blob_path(source.blob_directory, blob_hash)
         if not path.exists() or store.put_file(path) != blob_hash:

@@ -1,30 +1,34 @@
-"""Copies a replica's log, compares it with a backup's, and lists the files that it needs."""
+"""Copies a replica's log, or only its new entries, and compares it with a backup's."""
 
 import itertools
 import logging
+import random
+import sqlite3
+from collections import deque
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
-from mirelay.consensus.errors import LogCorruptionError
-from mirelay.consensus.log import take_prefix
-from mirelay.consensus.log_files import backup_log, read_log
+from mirelay.consensus import log_format
+from mirelay.consensus.errors import LogCorruptionError, LogReadError, LogWriteError
+from mirelay.consensus.log_files import (
+    backup_log,
+    check_tail,
+    read_log,
+    read_snapshot,
+    remove_database,
+)
+from mirelay.consensus.log_format import LogTail
 from mirelay.consensus.messages import Entry, Rejoin
-from mirelay.ledger.lineage import is_base_checkpoint
-from mirelay.ledger.machine import Ledger
-from mirelay.operator.recovery.backup_files import BackupError, has_checkpoint
-from mirelay.protocol.entries import GENESIS_INDEX
+from mirelay.operator.recovery.backup_files import BackupError
+from mirelay.protocol.entries import ENTRY_HEADER_DECODER, GENESIS_INDEX, LedgerEntry, decode_body
 from mirelay.protocol.events import MemberReplaced
-from mirelay.protocol.network import REPLICA_COUNTS
 from mirelay.protocol.node_config import ReplicaConfig
-from mirelay.protocol.types import BlobReference
-from mirelay.replica.blobs.retention import BlobRetention, list_entry_names
-from mirelay.replica.disk.commit_index import infer_commit_index
 from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.replica.entry_reader import EntryReader, read_genesis_entry
 from mirelay.storage.files import fsync_directory
-from mirelay.storage.snapshots import get_snapshot_path
 
 _logger = logging.getLogger(__name__)
 _STAGED_LOG_FILE = "staged-log.sqlite"
@@ -35,22 +39,6 @@ class LogContent:
     network_id: str
     last_entry: Entry
     committed_entry: Entry  # The last one that the log knows to be committed.
-
-
-@dataclass(frozen=True)
-class _MemoryLog:
-    """A `LogReader`. Opening a `SqliteLogStore` would write to the backup."""
-
-    entries: list[Entry]
-
-    def get_last_index(self) -> int:
-        return len(self.entries)
-
-    def get_term(self, index: int) -> int:
-        return self.entries[index - 1].term if index else 0
-
-    def get_entries(self, start_index: int, stop_index: int, max_bytes: int) -> list[Entry]:
-        return take_prefix(self.entries[start_index - 1 : stop_index - 1], max_bytes)
 
 
 def rename_damaged_log(backup: DataDirectory, error: LogCorruptionError) -> None:
@@ -64,7 +52,7 @@ def rename_damaged_log(backup: DataDirectory, error: LogCorruptionError) -> None
 def stage_log(source: DataDirectory, target: DataDirectory) -> Iterator[Path]:
     """Yield a verified copy of the log, which becomes the target's log if the block succeeds."""
     staged_path = target.root / _STAGED_LOG_FILE
-    staged_path.unlink(missing_ok=True)
+    remove_database(staged_path)
     try:
         backup_log(source.log_path, staged_path)
         yield staged_path
@@ -72,6 +60,88 @@ def stage_log(source: DataDirectory, target: DataDirectory) -> Iterator[Path]:
         fsync_directory(target.root)
     finally:
         staged_path.unlink(missing_ok=True)
+
+
+@contextmanager
+def stage_suffix(source: DataDirectory, target: DataDirectory, first_index: int) -> Iterator[Path]:
+    """Yield an unverified copy of the state and of the rows from `first_index` on.
+
+    A read transaction that lasted while the blobs are copied would let the live log's file grow.
+    """
+    remove_database(staged_path := target.root / _STAGED_LOG_FILE)
+    try:
+        append_rows(source.log_path, staged_path, first_index)
+        yield staged_path
+    finally:
+        remove_database(staged_path)
+
+
+def append_rows(source_path: Path, target_path: Path, first_index: int) -> None:
+    """Copy the state and the entries from `first_index` on, in one transaction."""
+    is_new = not target_path.exists()
+    with read_snapshot(source_path) as source:
+        state_rows = source.execute("SELECT * FROM state").fetchall()
+        rows = source.execute("SELECT * FROM entries WHERE id >= ?", (first_index,))
+        try:
+            with closing(log_format.open_connection(target_path, mode="rwc")) as target:
+                target.execute("BEGIN IMMEDIATE")
+                if is_new:
+                    log_format.create_tables(target)
+                target.executemany("INSERT INTO entries VALUES (?, ?, ?)", rows)
+                target.executemany("REPLACE INTO state VALUES (?, ?, ?)", state_rows)
+                target.execute("COMMIT")
+        except sqlite3.Error as error:
+            raise LogWriteError(f"cannot copy {source_path} to {target_path}: {error}") from error
+    fsync_directory(target_path.parent)  # The commit deletes the journal.
+
+
+def has_tail(connection: sqlite3.Connection, tail: LogTail) -> bool:
+    """A checksum covers all earlier entries."""
+    with suppress(LogCorruptionError):
+        return log_format.read_tail(connection, tail.index) == tail
+    return False
+
+
+def find_intact_tail(path: Path, max_bytes: float) -> LogTail | None:
+    """Verify a random range of about `max_bytes`. Return None if the log is absent or damaged."""
+    if path.is_file():
+        share = min(max_bytes / (path.stat().st_size or 1), 1)
+        with suppress(LogCorruptionError, LogReadError), read_snapshot(path) as connection:
+            _, tail = log_format.read_state(connection)
+            check_tail(log_format.read_tail(connection, tail.index), tail)
+            start, count = random.randint(0, tail.index), int(share * tail.index)
+            stop = min(start + count, tail.index)
+            for first, last in (start, stop), (0, start + count - stop):  # It wraps around.
+                deque(log_format.read_entries(connection, first + 1, last + 1), maxlen=0)
+            return tail
+    return None
+
+
+def read_ledger_entry(log_path: Path, index: int) -> LedgerEntry | None:
+    """Return None if the log is shorter."""
+    with read_snapshot(log_path) as connection:
+        if index > log_format.read_state(connection)[1].index:
+            return None
+        start_index, previous = index, None
+        while previous is None:  # Only a `Rejoin` and format 1 depend on earlier entries.
+            (first,) = log_format.read_entries(connection, start_index, start_index + 1)
+            if start_index == GENESIS_INDEX:
+                previous = read_genesis_entry(first)
+            elif (
+                isinstance(payload := first.payload, bytes)
+                and ENTRY_HEADER_DECODER.decode(payload).format_version > 1
+            ):
+                previous = decode_body(payload)
+            else:
+                start_index -= 1
+        reader = EntryReader(partial(_read_range, connection))
+        for entry in log_format.read_entries(connection, start_index + 1, index + 1):
+            previous = reader.read_entry(entry, previous)
+        return previous
+
+
+def _read_range(connection: sqlite3.Connection, start_index: int, stop_index: int) -> list[Entry]:
+    return list(log_format.read_entries(connection, start_index, stop_index))
 
 
 def read_log_content(path: Path, expected_network_id: str) -> LogContent:
@@ -101,82 +171,6 @@ def has_logged_generation(log_path: Path, generation: int) -> bool:
                     if isinstance(event, MemberReplaced) and event.member.generation == generation:
                         return True
     return False
-
-
-def _read_commit_index(log_path: Path) -> int:
-    """A salvaged log stores none until its replica has started."""
-    with read_log(log_path) as (hard_state, entries):
-        return hard_state.commit_index or infer_commit_index(
-            _MemoryLog(list(entries)), 0, max(REPLICA_COUNTS)
-        )
-
-
-def replay_log(
-    log_path: Path, directories: tuple[DataDirectory, ...], restored: DataDirectory | None = None
-) -> tuple[list[BlobReference], dict[str, bool]]:
-    """Return the blobs that the log needs, and the weights hashes of its base checkpoints.
-
-    The newest blobs come first, because a running replica may soon release them. Each hash maps to
-    whether its checkpoint is required.
-
-    The stored commit index is a lower bound. An archive entry after it releases nothing here, so
-    the blobs rebuild its boundary. But a replica that has applied it deletes the earlier bases, so
-    the later ones replace them if only those are in `directories`. A version after the commit index
-    needs its base checkpoint like any other, except that a `restored` backup without that
-    checkpoint is better than none.
-    """
-    retention, uncommitted_names, committed_version = BlobRetention(), [], 0
-    commit_index = _read_commit_index(log_path)
-    with read_log(log_path) as (hard_state, entries):
-        genesis_entry = next(entries)
-        ledger = Ledger(read_genesis_entry(genesis_entry))
-        reader = EntryReader(lambda start, stop: [genesis_entry])  # It reads all the others.
-        for entry in entries:
-            ledger.apply_entry(reader.read_entry(entry, ledger.last_entry))
-            if entry.index <= commit_index:
-                retention.apply_entry(entry, ledger)
-                committed_version = ledger.state.head.version
-            else:
-                uncommitted_names += list_entry_names(entry)
-    state = ledger.state
-    names = [*retention.iterate_names(state.genesis), *uncommitted_names]
-    # A replica may have abandoned these, and rules 2 cannot void their turns. No version has them.
-    abandoned_names = {
-        name
-        for turn_id, turn_names in retention.submission_names.items()
-        if state.rules_version < 3 and state.turns[turn_id].refusal is not None
-        for name in turn_names
-        if name.entry_index <= hard_state.release_index
-    }
-    names = [name for name in names if name not in abandoned_names]
-    blobs = list(dict.fromkeys(name.blob for name in reversed(names)))
-
-    def list_base_hashes(archived_count: int) -> dict[str, bool]:
-        bases = [
-            item
-            for item in state.versions.iterate_from(archived_count)
-            if is_base_checkpoint(item, archived_count)
-            and (
-                restored is None
-                or item.version <= committed_version
-                or get_snapshot_path(restored.checkpoint_directory, item.weights_hash).exists()
-            )
-        ]
-        required = {item.weights_hash for item in bases if not state.is_optional_checkpoint(item)}
-        return {item.weights_hash: item.weights_hash in required for item in bases}
-
-    def is_complete(weights_hashes: dict[str, bool]) -> bool:
-        return all(
-            any(has_checkpoint(directory, weights_hash) for directory in directories)
-            for weights_hash, is_required in weights_hashes.items()
-            if is_required
-        )
-
-    hashes = list_base_hashes(retention.archived_version_count)
-    if state.archived_count > retention.archived_version_count and not is_complete(hashes):
-        later_hashes = list_base_hashes(state.archived_count)
-        return blobs, later_hashes if is_complete(later_hashes) else hashes
-    return blobs, hashes
 
 
 def check_successor(

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from functools import partial
 from pathlib import Path
 from typing import cast
 
@@ -23,21 +24,24 @@ _REMEDY = (
 )
 
 
-def create_confirmed_backup(config: ReplicaConfig, backup_directory: Path) -> BackupSummary:
+def create_confirmed_backup(
+    config: ReplicaConfig, backup_directory: Path, *, is_full_check: bool = False
+) -> BackupSummary:
     """Write the backup, and raise `BackupError` unless it has every entry committed before."""
+    update_backup = partial(create_backup, config, backup_directory, is_full_check=is_full_check)
     try:
         checkpoint = asyncio.run(_fetch_confirmed_checkpoint(config))
     except (NetworkUnavailableError, RequestError, HistoryDivergedError) as error:
-        summary = create_backup(config, backup_directory)
+        summary = update_backup()
         raise BackupError(
             f"{backup_directory} has the {summary.last_index} entries of replica {config.index}, "
             f"but no majority confirms that they are current. {error.__cause__ or error} {_REMEDY}"
         ) from error
-    summary = create_backup(config, backup_directory)
+    summary = update_backup()
     for delay_s in _RETRY_DELAYS_S:
         if summary.last_index < checkpoint.ledger_index:
             time.sleep(delay_s)
-            summary = create_backup(config, backup_directory)
+            summary = update_backup()
     if read_entry_hash(backup_directory, checkpoint.ledger_index) != checkpoint.ledger_hash:
         raise BackupError(
             f"{backup_directory} has the {summary.last_index} entries of {config.data_directory}, "

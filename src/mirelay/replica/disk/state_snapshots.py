@@ -38,6 +38,10 @@ _Root = tuple[str, VerifiedPrefix, bytes]  # The schema's hash, the applied log,
 _logger = logging.getLogger(__name__)
 
 
+def compute_schema_hash() -> str:
+    return blake3(f"{SNAPSHOT_FORMAT_VERSION} {describe_type(AppliedState)}".encode()).hexdigest()
+
+
 @dataclass
 class _PendingWrite:
     index: int
@@ -62,8 +66,7 @@ class StateSnapshots:
         is_append_only: bool = False,
     ) -> None:
         self._path = path
-        schema = f"{SNAPSHOT_FORMAT_VERSION} {describe_type(AppliedState)}"
-        self._schema_hash = blake3(schema.encode()).hexdigest()
+        self._schema_hash = compute_schema_hash()
         self._unsaved_count = 0
         self._pending_write: _PendingWrite | None = None
         self._tables: list[StoredTable] = []
