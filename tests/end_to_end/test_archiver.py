@@ -7,7 +7,7 @@ from contextlib import asynccontextmanager, suppress
 import pytest
 
 from mirelay.client.mirrors import get_blob_key
-from mirelay.operator.stores import archiver
+from mirelay.operator.stores import archiver, publishing
 from mirelay.operator.stores.archiver import PolicyError, create_archiver, run_archiver
 from mirelay.operator.stores.object_store import ObjectStore
 from tests.support.commands import run_mirelay_process
@@ -22,7 +22,8 @@ network = shared_archive.network
 
 @pytest.fixture
 async def locations(tmp_path, monkeypatch):
-    for name in ("_POLL_INTERVAL_S", "_RETRY_DELAY_S", "_MAX_SCRUB_INTERVAL_S"):
+    monkeypatch.setattr(publishing, "_RETRY_DELAY_S", 0.05)
+    for name in ("_POLL_INTERVAL_S", "_MAX_SCRUB_INTERVAL_S"):
         monkeypatch.setattr(archiver, name, 0.05)
     async with serve_archive(tmp_path / "store", monkeypatch) as stores:
         yield {url: store.location for url, store in stores.items()}
@@ -106,10 +107,13 @@ async def test_erased_store_is_repaired_and_a_lost_file_ends_archiving(
 
         await wait_until(has_all_copies)
         content = copies[0][0].read_bytes()
-        while "No store has an intact copy" not in caplog.text:  # A repair may be in progress.
+
+        async def delete_copies():  # Repeatedly, because a repair may be in progress.
             for path in copies[0]:
                 path.unlink(missing_ok=True)
-            await asyncio.sleep(0.05)
+            return "No store has an intact copy" in caplog.text
+
+        await wait_until(delete_copies)
         await pay_turns(network, 2)
         await wait_for_log(caplog, "missing or corrupt in both stores")
         assert (await network.client.get_network()).archive.version_count == 4

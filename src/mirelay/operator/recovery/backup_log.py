@@ -162,12 +162,10 @@ def read_log_content(path: Path, expected_network_id: str) -> LogContent:
 def has_logged_generation(log_path: Path, generation: int) -> bool:
     """Return whether the log, as far as it is intact, gives a member that generation."""
     with suppress(FileNotFoundError, LogCorruptionError), read_log(log_path) as (_, entries):
-        if (genesis_entry := next(entries, None)) is not None:
-            reader = EntryReader(lambda start, stop: [genesis_entry])
-            ledger_entry = read_genesis_entry(genesis_entry)
-            for entry in entries:
-                ledger_entry = reader.read_entry(entry, ledger_entry)
-                for event in ledger_entry.events:
+        for entry in entries:
+            # Format 1 stores no events, and is older than any key epoch.
+            if isinstance(entry.payload, bytes) and b'"type":"member_replaced"' in entry.payload:
+                for event in decode_body(entry.payload).events:
                     if isinstance(event, MemberReplaced) and event.member.generation == generation:
                         return True
     return False

@@ -3,20 +3,18 @@
 It stores no progress. The ledger has the archived count, and the stores have the rest.
 """
 
-import asyncio
 import logging
 import random
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Mapping
 from functools import partial
 from pathlib import Path
-from typing import Literal, NoReturn
+from typing import Literal
 
 import msgspec
 import tomli_w
 
 from mirelay.client.concurrency import run_until_first_exit
 from mirelay.client.confirmed_reads import confirm_current_view
-from mirelay.client.errors import HistoryDivergedError
 from mirelay.client.generation_file import GenerationFile
 from mirelay.client.network_client import NetworkClient
 from mirelay.operator.administration import Operator
@@ -24,10 +22,9 @@ from mirelay.operator.configuration import layout
 from mirelay.operator.stores import archiving
 from mirelay.operator.stores.archive_copier import ArchiveCopier
 from mirelay.operator.stores.object_store import ObjectStore, open_stores
-from mirelay.operator.stores.publishing import Publisher, iterate_versions
+from mirelay.operator.stores.publishing import Publisher, iterate_versions, repeat_step
 from mirelay.protocol.commands import ArchiveVersions
 from mirelay.protocol.config_files import load_config
-from mirelay.protocol.errors import RequestError
 from mirelay.protocol.records import Archive, ArchivePolicy, Receipt
 from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.types import Message
@@ -35,7 +32,7 @@ from mirelay.storage.directories import stage_directory
 from mirelay.storage.files import lock_directory, write_file_atomically
 from mirelay.storage.keys import load_key, save_key
 
-_POLL_INTERVAL_S, _RETRY_DELAY_S = 1.0, 5.0
+_POLL_INTERVAL_S = 1.0
 _MAX_SCRUB_INTERVAL_S = 60.0  # It bounds the time until an erased store is noticed.
 
 _logger = logging.getLogger(__name__)
@@ -87,21 +84,9 @@ async def run_archiver(directory: Path, *, is_loss_accepted: bool = False) -> No
             archiver = Archiver(client, key, stores, is_loss_accepted=is_loss_accepted)
             await run_until_first_exit(
                 Publisher(client, stores[0], data_directory / "cache").follow_head(),
-                _repeat_step("Archiving", archiver.extend_archive),
-                _repeat_step("The check of the archive", archiver.scrub_next_version),
+                repeat_step("Archiving", archiver.extend_archive),
+                repeat_step("The check of the archive", archiver.scrub_next_version),
             )
-
-
-async def _repeat_step(name: str, run_step: Callable[[], Awaitable[float]]) -> NoReturn:
-    while True:
-        try:
-            delay_s = await run_step()
-        except HistoryDivergedError:
-            raise
-        except (OSError, RequestError, ValueError) as error:
-            _logger.warning("%s is delayed: %s", name, error)
-            delay_s = _RETRY_DELAY_S
-        await asyncio.sleep(delay_s)
 
 
 class Archiver:

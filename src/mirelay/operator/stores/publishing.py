@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from mirelay.client import transfers
+from mirelay.client.errors import HistoryDivergedError
 from mirelay.client.mirrors import get_blob_key, get_weights_key
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import WeightsSynchronizer
@@ -68,6 +69,19 @@ async def iterate_versions(client: NetworkClient, start: int, stop: int) -> Asyn
         start += len(page)
 
 
+async def repeat_step(name: str, run_step: Callable[[], Awaitable[float]]) -> NoReturn:
+    """`run_step` returns the seconds until its next call. Only a restored ledger ends the loop."""
+    while True:
+        try:
+            delay_s = await run_step()
+        except HistoryDivergedError:
+            raise
+        except (OSError, RequestError, ValueError) as error:
+            _logger.warning("%s is delayed: %s", name, error)
+            delay_s = _RETRY_DELAY_S
+        await asyncio.sleep(delay_s)
+
+
 class Publisher:
     """Builds each snapshot from the segments that it publishes, so that no replica has to.
 
@@ -84,13 +98,11 @@ class Publisher:
         client.mirrors.is_bypassed = True
 
     async def follow_head(self) -> NoReturn:
-        while True:
-            try:
-                await self.publish_head()
-                await asyncio.sleep(_POLL_INTERVAL_S)
-            except OSError as error:
-                _logger.warning("Publishing is delayed: %s", error)
-                await asyncio.sleep(_RETRY_DELAY_S)
+        async def publish_and_pause() -> float:
+            await self.publish_head()
+            return _POLL_INTERVAL_S
+
+        await repeat_step("Publishing", publish_and_pause)
 
     async def publish_head(self) -> int:
         """Publish what a newcomer needs for the head, and return the head's version."""
