@@ -9,6 +9,7 @@ import contextlib
 import gc
 import math
 import sys
+import tempfile
 import time
 from pathlib import Path
 
@@ -16,6 +17,7 @@ import click
 
 from benchmarks.endurance import clients
 from benchmarks.endurance.blocks import BlockTable
+from benchmarks.endurance.changes import GrowingTestbed, start_archive
 from benchmarks.endurance.evidence import check_run, observe_replicas
 from benchmarks.endurance.faults import FaultSeries
 from mirelay.client.concurrency import run_concurrently, run_until_first_exit
@@ -25,16 +27,17 @@ from mirelay.operator.administration import Operator
 from mirelay.operator.genesis.directories import write_network
 from mirelay.protocol.network import Role
 from mirelay.simulation.cluster.local import reserve_replicas
+from mirelay.simulation.cluster.processes import reserve_ports
 from mirelay.simulation.cluster.recorded import RecordedCluster
 from mirelay.simulation.description import NETWORK_DIRECTORY_NAME
 from mirelay.simulation.faults.actions.injection import wait_until
-from mirelay.simulation.faults.testbed import SHARED_SOURCE, Testbed
+from mirelay.simulation.faults.testbed import SHARED_SOURCE
 from mirelay.simulation.history import HISTORY_DIRECTORY_NAME, LEDGER_FILE_NAME, HistoryWriter
 from mirelay.simulation.recorder import ExchangeRecorder, get_observer_context
 from mirelay.simulation.scenario import Scenario
 from tests.support.models import create_specification, create_stub_model
 
-REPLICA_COUNT = 5
+INITIAL_REPLICA_COUNT, REPLICA_COUNT = 3, 5
 PARAMETERS = {
     "turn_duration_ms": 20,  # Admission then limits no rate below 100 versions a second.
     "pipeline_depth": 2,
@@ -57,11 +60,14 @@ class ScriptedCluster(RecordedCluster):
         return [sys.executable, "-m", clients.__name__, role, str(self.directory), *urls]
 
 
-async def inject_faults(series, table, version_count, fault_interval):
+async def inject_faults(series, table, version_count, fault_interval, growth_version, add_replicas):
     empty_disk_version = round(EMPTY_DISK_SHARE * version_count)
     versions = range(fault_interval // 2, version_count, fault_interval)
-    for version in sorted({*versions, empty_disk_version}):
+    for version in sorted({*versions, growth_version, empty_disk_version}):
         await wait_until(lambda version=version: table.version >= version)
+        if version == growth_version:
+            await add_replicas()
+            continue
         is_random = version != empty_disk_version
         fault = await (series.inject_random_fault() if is_random else series.empty_disks())
         click.echo(
@@ -72,19 +78,23 @@ async def inject_faults(series, table, version_count, fault_interval):
         )
 
 
-async def watch_authors(cluster):
+async def watch_clients(cluster):
     while True:
-        cluster.raise_if_crashed("authors")
+        for name in ("authors", "archiver"):
+            cluster.raise_if_crashed(name)
         await asyncio.sleep(1)
 
 
-async def run_chain(cluster, history, version_count, block_length, fault_interval):
+async def run_chain(
+    cluster, history, stores, addresses, version_count, block_length, fault_interval
+):
     invite, operator = cluster.invite, Operator.load(cluster.layout.directory)
     async with contextlib.AsyncExitStack() as stack:
-        testbed = await stack.enter_async_context(Testbed(cluster, history))
+        testbed = await stack.enter_async_context(GrowingTestbed(cluster, history))
         testbed.start_nodes(Role.REPLICA)
         await cluster.wait_until_serving()
         await operator.apply_initial_funding()
+        await start_archive(cluster, operator, stores)
         client = NetworkClient(
             invite,
             ssl_context=get_observer_context(invite),
@@ -97,25 +107,42 @@ async def run_chain(cluster, history, version_count, block_length, fault_interva
         table = BlockTable(testbed, cluster.named_processes, block_length)
         series = FaultSeries(testbed, history, cluster.scenario.seed)
 
+        async def add_replicas():
+            for address in addresses:
+                start_s = time.monotonic()
+                await testbed.add_replica(operator, address)
+                click.echo(
+                    f"A new replica votes after {time.monotonic() - start_s:.1f} s.", err=True
+                )
+            await testbed.route_added_replicas()
+
         async def relay_model():
             await run_concurrently(
                 [
                     table.record_blocks(client, version_count),
-                    inject_faults(series, table, version_count, fault_interval),
+                    inject_faults(
+                        series,
+                        table,
+                        version_count,
+                        fault_interval,
+                        block_length // 2,
+                        add_replicas,
+                    ),
                 ]
             )
             table.print_table()
             while (await client.get_status()).open_turns:  # noqa: ASYNC110
                 await asyncio.sleep(0.5)
 
-        await run_until_first_exit(relay_model(), testbed.supervise_nodes(), watch_authors(cluster))
+        await run_until_first_exit(relay_model(), testbed.supervise_nodes(), watch_clients(cluster))
         cluster.kill_clients()
         # A write is a barrier: the export then includes every entry that any client has seen.
         await client.get_head(min_index=(await operator.set_paused(True)).ledger_index)
         async with NetworkClient(invite, min_index=client.index) as exporter:
             head = await export_ledger(exporter, cluster.directory / LEDGER_FILE_NAME)
-        replica_ids = [node.index for node in testbed.replicas]
-        for observation in await observe_replicas(invite, replica_ids, head.ledger_index):
+        for observation in await observe_replicas(
+            cluster.invite, [*stores.values()], head.ledger_index
+        ):
             history.write_record(observation)
 
 
@@ -125,11 +152,18 @@ async def run_chain(cluster, history, version_count, block_length, fault_interva
 @click.option("--block-count", type=click.IntRange(2), default=16)
 @click.option("--block-length", type=click.IntRange(1), default=2500, help="In versions.")
 @click.option("--fault-interval", type=click.IntRange(1), default=500, help="In versions.")
-def main(directory, seed, block_count, block_length, fault_interval):
+@click.option("--second-disk", default="/dev/shm", help="Another file system, for a store.")
+def main(directory, seed, block_count, block_length, fault_interval, second_disk):
     directory.mkdir(parents=True)
     version_count = block_count * block_length
     parameters = PARAMETERS | {"max_version": version_count}
-    with reserve_replicas(REPLICA_COUNT) as replicas:
+    with (
+        reserve_replicas(REPLICA_COUNT) as addresses,
+        reserve_ports(2) as ports,
+        tempfile.TemporaryDirectory(dir=second_disk) as second_store,
+    ):
+        stores = dict(zip(ports, (directory / "store", Path(second_store)), strict=True))
+        replicas, addresses = addresses[:INITIAL_REPLICA_COUNT], addresses[INITIAL_REPLICA_COUNT:]
         specification = create_specification(
             directory, replicas, parameters, pool_funding=1000 * version_count
         )
@@ -140,7 +174,11 @@ def main(directory, seed, block_count, block_length, fault_interval):
             contextlib.closing(history),
             ScriptedCluster(Scenario(seed=seed), directory) as cluster,
         ):
-            asyncio.run(run_chain(cluster, history, version_count, block_length, fault_interval))
+            asyncio.run(
+                run_chain(
+                    cluster, history, stores, addresses, version_count, block_length, fault_interval
+                )
+            )
     gc.disable()  # The checker loads millions of objects, and frees none.
     sys.exit(not check_run(directory))
 

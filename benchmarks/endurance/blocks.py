@@ -59,11 +59,14 @@ class BlockTable:
                 name.startswith(("Memory", "Disk")) and change > MAX_GROWTH
             )
             cells = " | ".join(f"{value:.1f}" for value in values)
-            click.echo(f"| {name} | {cells} | {change:+.0%}{', goal missed' * is_missed} |")
+            click.echo(
+                f"| {name} | {cells} | {change:+.0%}{', goal missed' if is_missed else ''} |"
+            )
 
     def _measure_cpu_times(self):
         """A killed process loses its time since the previous sample."""
-        for name, pid in [("harness", None), *((n, p.pid) for n, p in self._processes.items())]:
+        pids = {name: item.pid for name, item in self._processes.items() if "store" not in name}
+        for name, pid in ({"harness": None} | pids).items():
             with contextlib.suppress(psutil.NoSuchProcess):
                 self._cpu_times_s[name, pid] = sum(psutil.Process(pid).cpu_times()[:2])
         totals_s = Counter()
@@ -72,7 +75,12 @@ class BlockTable:
         return totals_s
 
     async def _measure_nodes(self):
-        samples = []
+        samples = [
+            (
+                "Memory of archiver, MB",
+                psutil.Process(self._processes["archiver"].pid).memory_info().rss / 1e6,
+            )
+        ]
         for node in filter(lambda node: node.is_recovered, self._testbed.replicas):
             with contextlib.suppress(psutil.NoSuchProcess):
                 process = psutil.Process(node.process.pid)
