@@ -6,10 +6,10 @@ import sys
 import tomllib
 
 import tomli_w
-from mirelay.operator.members import add_replica
 
 from mirelay.client.concurrency import run_until_first_exit
 from mirelay.client.network_client import NetworkClient
+from mirelay.operator.members import add_replica
 from mirelay.operator.stores.archiver import create_archiver
 from mirelay.protocol.network import Role
 from mirelay.simulation.faults.actions.injection import wait_until

@@ -1,7 +1,7 @@
 """Measures the chain's rate and the public port's throughput under crowds. See docs/performance.md.
 
 Phases: idle:SECONDS, downloads:SECONDS:COUNT, joins:SECONDS:COUNT:DOWNLOADS,
-rates:SECONDS:READS:WRITES and surge:SECONDS:ONLINE:DOWNLOADS.
+flood:SECONDS:SOCKETS, rates:SECONDS:READS:WRITES and surge:SECONDS:ONLINE:DOWNLOADS.
 """
 
 import asyncio
@@ -124,7 +124,9 @@ def list_loads(phase, replica_id, machine_count):
         )
     else:
         yield crowds.run_reads, PROBE_READER_COUNT, 1, replica_id
-    if phase.kind != "idle":
+    if phase.kind == "flood":
+        yield crowds.run_flood, phase.arguments[0] // machine_count, replica_id
+    elif phase.kind != "idle":
         functions = {"downloads": crowds.run_downloads, "rates": crowds.run_writes}
         yield from ((functions.get(phase.kind, crowds.run_arrivals), share) for share in shares)
 

@@ -4,11 +4,13 @@ It returns the latencies of its operations, in seconds, by outcome.
 """
 
 import asyncio
+import contextlib
 import functools
 import json
 import random
 import re
 import secrets
+import ssl
 import time
 from collections import defaultdict
 
@@ -20,6 +22,7 @@ from benchmarks.serving.schedule import GAP_S, run_until, sleep_until
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.api import Presence, QueueState
+from mirelay.protocol.tls_contexts import TrafficClass, get_public_client_context
 from mirelay.simulation.history import Exchange
 from mirelay.simulation.light_clients.accounts import derive_key
 from mirelay.simulation.light_clients.surge import download_head
@@ -104,6 +107,28 @@ async def run_arrivals(clients, phase, share):
     await run_until(
         phase.end_time, [connect_account(i, i >= count - download_count) for i in indices]
     )
+    return results
+
+
+async def run_flood(clients, phase, socket_count, replica_id):
+    """Each socket claims to be turn traffic in its ClientHello, and closes at the first answer."""
+
+    async def send_hellos():
+        while True:
+            start_time, outcome = time.monotonic(), "hello shed"
+            with contextlib.suppress(OSError), await endpoint.connect(is_encrypted=False) as client:
+                client.writer.write(hello)
+                outcome = "hello answered" if await client.reader.read(1) else outcome
+            results[outcome].append(time.monotonic() - start_time)
+
+    invite, results, output = clients.operator.invite, defaultdict(list), ssl.MemoryBIO()
+    endpoint = Endpoint(invite.urls[replica_id], invite.ca_pem)
+    context = get_public_client_context(invite.ca_pem, TrafficClass.TURN)
+    with contextlib.suppress(ssl.SSLWantReadError):
+        context.wrap_bio(ssl.MemoryBIO(), output, server_hostname="replica").do_handshake()
+    hello = output.read()
+    await sleep_until(phase.start_time)
+    await run_until(phase.end_time, [send_hellos() for _ in range(socket_count)])
     return results
 
 

@@ -17,7 +17,7 @@ from mirelay.simulation.light_clients.process_limits import prepare_for_many_con
 from mirelay.simulation.recorder import ExchangeRecorder
 
 GAP_S = 8  # Between phases. The clients of a `rates` phase connect in it.
-ARGUMENT_COUNTS = {"idle": 0, "downloads": 1, "joins": 2, "rates": 2, "surge": 2}
+ARGUMENT_COUNTS = {"idle": 0, "downloads": 1, "flood": 1, "joins": 2, "rates": 2, "surge": 2}
 
 
 @dataclass(frozen=True)

@@ -52,6 +52,14 @@ def test_rate_limit_forgets_the_oldest_key(clock, monkeypatch):
     assert [count_admissions(limit, key) for key in "abcca"] == [1, 1, 1, 0, 1]
 
 
+def test_rate_limit_keeps_no_full_bucket(clock):
+    limit = RateLimit("requests", burst=1, rate_per_s=1)
+    for index in range(100):
+        clock.time_s += 0.6
+        limit.charge_quota(f"key-{index}", 1)
+    assert list(limit._full_times) == ["key-98", "key-99"]
+
+
 def test_priority_waives_only_the_total_of_a_concurrency_limit():
     limit = ConcurrencyLimit("polls", per_key=1, total=2)
     for _ in range(2):
