@@ -41,7 +41,24 @@ def scale_output_layer(weights, factor):
 )
 def test_stalled_gate_accepts_honest_turn(case_name):
     gate, limits, trained = get_case(*CASES[case_name])
-    assert gate.judge_weights(limits, trained)
+    assert gate.judge_weights(replace(limits, bits_per_parameter=2.25), trained)
+
+
+@pytest.mark.parametrize(
+    "case_name",
+    [
+        "codec-error-of-the-longest-turn",
+        pytest.param(
+            "few-secret-examples",
+            marks=expect_failure(
+                "F2160: no reference turn has the codec's error of so long a turn"
+            ),
+        ),
+    ],
+)
+def test_stalled_gate_accepts_honest_turn_with_few_bits(case_name):
+    gate, limits, trained = get_case(*CASES[case_name])
+    assert limits.bits_per_parameter == 0.3 and gate.judge_weights(limits, trained)
 
 
 @pytest.mark.parametrize("case_name", CASES)
@@ -73,7 +90,8 @@ def test_memorizing_reference_turn_admits_no_more_harm_than_an_honest_turn_does(
     gate, limits, trained = get_case(*CASES["few-secret-examples"])
     damaged = scale_output_layer(gate.parent, 0.8)
     version = gate.judge_weights(replace(limits, bits_per_parameter=8), damaged) or gate.parent
-    assert gate.compute_loss(version) < gate.compute_loss(gate.judge_weights(limits, trained))
+    honest = gate.judge_weights(replace(limits, bits_per_parameter=2.25), trained)
+    assert gate.compute_loss(version) < gate.compute_loss(honest)
 
 
 def test_memorizing_does_not_hide_the_harm_of_a_short_turn():

@@ -132,6 +132,7 @@ def measure_limits(
         max_step_count=max_step_count,
         learning_rate=recipe.learning_rate,
         rate_factor=compute_peak_rate_factor(recipe, version),
+        bits_per_parameter=bits_per_parameter,
         reference_norm=norm,
         min_norm=_MIN_NORM_RATIO * norm,
         # Without preconditioning, the cap must fit the longest turn.

@@ -29,7 +29,7 @@ class Terms(NamedTuple):
     record: RecipeRecord
     steering: Steering
     metric: Metric
-    bits_per_parameter: float  # Of the genesis record. Stored limits always have the default.
+    bits_per_parameter: float  # Of the genesis record. Older stored limits have the default.
 
     def load_settings(self, task: Task, parent_version: int) -> tuple[RecipeSettings, GateLimits]:
         recipe, limits = load_turn_settings(task, self.record, self.steering)
