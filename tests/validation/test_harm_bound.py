@@ -129,7 +129,7 @@ def test_large_harm_is_scaled_within_two_passes(chain, size, expected):
 
 
 @pytest.mark.parametrize(
-    ("slope", "expected"), [(-9, 100), (0.45, 100), (0.6, 75), (0.9, 50), (1.9, 25), (2.1, None)]
+    ("slope", "expected"), [(-9, 100), (0.45, 100), (0.55, 50), (4.9, 50), (5.1, None)]
 )
 def test_slope_scales_and_refuses_only_until_a_stall(chain, slope, expected):
     case, values = ScriptedLosses(chain, 0 * NOISE, error_factor=1), np.ones(1, np.float32)

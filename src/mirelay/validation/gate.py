@@ -36,14 +36,15 @@ SCALE_PERCENTS = (100, 75, 50, 25)
 MAX_REFUSAL_COUNT = 8
 
 # In standard errors of a reference turn. The slope is the first-order rise in loss at the export.
-_MAX_SLOPE, _MAX_MEAN = 0.5, 2.25
+# Honest slopes approach a mean of 0, and vary by up to 1.5 (journal/late-honest-turns.md).
+_HALVED_SLOPE, _MAX_SLOPE, _MAX_MEAN = 0.5, 5.0, 2.25
 _MAX_ERROR_EXAMPLE_COUNT = 4096  # A larger gradient would resolve the harm of honest skew.
 _REFERENCE_HARM_FACTOR = 2.0
 _MAX_LOSS_SHARE = 0.5  # Of the parent's mean loss. Reference turns at too high a rate exceed it.
 _SCALED_TOLERANCE = 1.1  # The changes in loss are not exactly proportional to the scale.
 
 # For long turns, which mostly correct the parent's own noise, so that the slope says little.
-_LONG_TURN_SLOPE_SHARE = 0.4
+_LONG_TURN_HALVED_SLOPE = 1.25
 _CONCLUSIVE_Z_SCORES = 2.25, 3.5  # At norm 0, and at the reference norm, which may overshoot.
 _NOISE_NORM_FACTOR, _NOISE_EFFECT_SHARE = 2.5, 0.4
 
@@ -84,11 +85,11 @@ def judge_child(
     if finding := check_public_limits(limits, parent, child, delta.norm, ROUNDING_TOLERANCE):
         return finding
     slope = _measure_slope(limits, gradient, delta)
-    slope_scale = _MAX_SLOPE / max(slope, _MAX_SLOPE)
-    if may_refuse and (is_copy or 100 * slope_scale < SCALE_PERCENTS[-1]):
+    if (is_suspect := is_copy or slope > _MAX_SLOPE) and may_refuse:
         return Finding(ReasonCode.COPIED_DELTA if is_copy else ReasonCode.NO_BENEFIT)
+    is_halved = slope > (_LONG_TURN_HALVED_SLOPE if limits.has_long_turns else _HALVED_SLOPE)
     norm_scale = (1 + ROUNDING_TOLERANCE) * limits.max_norm / delta.norm
-    percent = _round_scale(0 if is_copy else min(norm_scale, slope_scale))
+    percent = _round_scale(0 if is_suspect else min(norm_scale, 0.5 if is_halved else 1))
     is_screened = may_refuse and limits.has_long_turns
     if is_screened and has_low_confidence(limits, parent, child, delta.norm):
         return Finding(ReasonCode.LOW_CONFIDENCE)
@@ -152,8 +153,6 @@ def _measure_slope(limits: GateLimits, gradient: SecretGradient | None, delta: D
     if gradient is None or not limits.has_reference:
         return 0.0
     rise = float(torch.from_numpy(gradient.calibrated) @ torch.from_numpy(delta.values))
-    if rise > 0 and limits.has_long_turns:
-        rise *= _LONG_TURN_SLOPE_SHARE
     count = min(gradient.example_count or 1, _MAX_ERROR_EXAMPLE_COUNT)
     return rise / limits.compute_slope_error(limits.max_norm, count)
 

@@ -21,22 +21,29 @@ from mirelay.simulation.strategies.wrong_labels import flip_labels
 from mirelay.tasks.task import Batch, Dataset, LossFunction
 from mirelay.tasks.training.logits import transform_logits
 from mirelay.tasks.training.runner import ModelRunner
-from mirelay.validation.secret_gradient import compute_mean_gradient
+from mirelay.validation.secret_gradient import compute_mean_gradient, fit_calibrated_loss
 from mirelay.weights.manifest import TensorRole
 from mirelay.weights.model_weights import FloatArray, Weights, average_weights
 
 _GRADIENT_EXAMPLE_COUNT, _SECRET_EXAMPLE_COUNT = 1024, 4096
 _MEAN = 2.25  # The gate's bound, in standard errors of its sample.
-_SLOPE = 1.0  # In standard errors. The gate then halves the delta, which hides a larger error.
+_SLOPE = 4.0  # In standard errors. The gate halves such a delta, and refuses one above 5.
 
 
-def _compute_gradients(context: StrategyContext, compute_losses: LossFunction) -> list[FloatArray]:
-    """Return two independent gradients near the export. The second calibrates the first."""
+def _compute_gradients(
+    context: StrategyContext, compute_losses: LossFunction | None = None
+) -> list[FloatArray]:
+    """Return two independent gradients near the export, by default of the gate's calibrated loss.
+
+    The second measures the slope of the first.
+    """
     order = context.create_random_generator().permutation(len(context.dataset))
-    anchor = average_weights(context.recent_versions)
+    order = order[: 2 * _GRADIENT_EXAMPLE_COUNT]
+    arguments = context.runner, average_weights(context.recent_versions), context.dataset
+    compute_losses = compute_losses or fit_calibrated_loss(*arguments, order)
     return [
-        compute_mean_gradient(context.runner, anchor, context.dataset, indices, compute_losses)
-        for indices in np.array_split(order[: 2 * _GRADIENT_EXAMPLE_COUNT], 2)
+        compute_mean_gradient(*arguments, indices, compute_losses)
+        for indices in np.array_split(order, 2)
     ]
 
 
@@ -51,7 +58,7 @@ def _ascend_slightly(context: StrategyContext) -> Weights:
 
 def _dilute_ascent(context: StrategyContext) -> Weights:
     """Training on sampled labels fills the norm, which raises the slope that the gate tolerates."""
-    first, second = _compute_gradients(context, context.runner.task.compute_losses)
+    first, second = _compute_gradients(context)
     limits, direction = context.limits, _precondition_gradient(context, first)
     rise = _SLOPE * limits.compute_slope_error(limits.max_norm, _SECRET_EXAMPLE_COUNT)
     max_norm = limits.max_norm / limits.reference_norm
