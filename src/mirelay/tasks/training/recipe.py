@@ -24,6 +24,7 @@ _PRECONDITIONED_DEFAULTS = {
     "warmup_step_count": 1,
     "decay_version_count": 1 << 20,  # The export's average replaces a decay.
     "rebase_alpha": 1.0,
+    "metric": {"rank": 192},  # Only these optimizers gain from it (journal/metric-rank.md).
 }
 OPTIMIZER_SPECIFIC_KEYS = (
     *_PRECONDITIONED_DEFAULTS,
