@@ -1,9 +1,12 @@
-"""Alters one item of a history at a time, to show that each check of the checker can fail."""
+"""Alters a history in one way at a time, to show that each check of the checker can fail."""
 
+import contextlib
+import re
+from collections.abc import Iterator
 from unittest.mock import patch
 
 from benchmarks.promise_check.checker import Checker
-from benchmarks.promise_check.ledger_checker import Json
+from benchmarks.promise_check.ledger_checker import Json, compute_request_id
 
 _SAMPLING_INTERVAL = 20  # Of the frequent exchanges. Omitting one causes no violation.
 
@@ -23,13 +26,31 @@ def list_undetected_mutations(records: list[Json]) -> list[str]:
         )
     ]
     baseline = Checker(records, scripted_ids).check_history()
-    mutations = _list_mutations(records)
-    undetected = set(baseline.check_counts) - {name for name, _, _ in mutations}
-    for name, item, changes in mutations:
-        with patch.dict(item, changes):
+    mutations = [(name, patch.dict(*change)) for name, *change in _list_mutations(records)]
+    mutations.append(("no turn starts without a gain", negate_scores(records)))
+    undetected = set(baseline.check_counts) - {name for name, _ in mutations}
+    for name, mutation in mutations:
+        with mutation:
             if name not in Checker(records, scripted_ids).check_history().violations:
                 undetected.add(name)
     return sorted(undetected)
+
+
+@contextlib.contextmanager
+def negate_scores(records: list[Json]) -> Iterator[None]:
+    """Let every audit report a loss, so that the network should have paused. One cannot do that."""
+    entries = [entry for item in records if item["kind"] == "ledger" for entry in item["entries"]]
+    with contextlib.ExitStack() as stack:
+        for entry in entries:
+            events = {item.get("request_id"): item for item in entry["events"]}
+            for command in entry["commands"]:
+                payload, count = re.subn(
+                    r'(?<="score_micros":)(?=[1-9])', "-", command.get("payload", "")
+                )
+                if count and (event := events.get(compute_request_id(command))):
+                    stack.enter_context(patch.dict(command, payload=payload))
+                    stack.enter_context(patch.dict(event, request_id=compute_request_id(command)))
+        yield
 
 
 def _is_stale_reply(record: Json) -> bool:
