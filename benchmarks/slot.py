@@ -127,7 +127,7 @@ def run_turn(trainer, example_check, terms, base, other_result):
     if budget.can_split_step:
         with record_duration(durations_ms, BEFORE_SLOT):
             trainer.run_partial_step()
-            trainer.encode_first_segment(byte_share=1.0)
+            trainer.encode_first_segment(trainer.get_trained_weights(), byte_share=1.0)
     base.weights.copy()  # A member has just freed the version before its base.
     batches = []
     with record_duration(durations_ms, "apply"):

@@ -53,7 +53,7 @@ def finish_turn(trainer):
 @pytest.mark.parametrize("byte_share", [1.0, 0.12])
 async def test_result_starts_with_the_first_segment(network, trainer, byte_share):
     budget = await start_split_turn(network, trainer)
-    assert trainer.encode_first_segment(byte_share)
+    assert trainer.encode_first_segment(trainer.get_trained_weights(), byte_share)
     first, manifest = trainer.first_segment, trainer.runner.manifest
     result, _ = finish_turn(trainer)
 
@@ -73,7 +73,7 @@ async def test_two_segments_are_as_accurate_as_one(network, trainer):
     errors = []
     for is_split in (False, True):
         await start_split_turn(network, trainer)
-        assert not is_split or trainer.encode_first_segment(1)
+        assert not is_split or trainer.encode_first_segment(trainer.get_trained_weights(), 1)
         _, child = finish_turn(trainer)
         trained = trainer.get_trained_weights().parameters
         delta = trained - trainer.base.weights.parameters
@@ -86,7 +86,7 @@ async def test_both_segments_together_respect_the_cap(network, trainer, early_sh
     await start_split_turn(network, trainer)
     norm = trainer.metric.compute_delta_norm(trainer.base.weights, trainer.get_trained_weights())
     trainer.limits = replace(trainer.limits, max_norm=early_share * norm)
-    assert trainer.encode_first_segment(1)
+    assert trainer.encode_first_segment(trainer.get_trained_weights(), 1)
     content = trainer.first_segment.content
     _, child = finish_turn(trainer)
     if early_share > 1:  # The cap falls only after the first segment may have been uploaded.
@@ -102,7 +102,7 @@ async def test_both_segments_together_respect_the_cap(network, trainer, early_sh
 
 async def test_delta_that_shrinks_in_a_rebase_has_one_segment(network, trainer):
     await start_split_turn(network, trainer, rebase_alpha=0.7)
-    assert not trainer.encode_first_segment(1)
+    assert not trainer.encode_first_segment(trainer.get_trained_weights(), 1)
     assert len(finish_turn(trainer)[0].segments) == 1
 
 

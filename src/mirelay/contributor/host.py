@@ -194,7 +194,8 @@ class Contributor(Worker):
             self._trained_version = None
 
     async def encode_first_segment(self, byte_share: float) -> bool:
-        return await self.run_computation(lambda: self.trainer.encode_first_segment(byte_share))
+        trainer, trained = self.trainer, await self.get_trained_weights()
+        return await self.run_computation(lambda: trainer.encode_first_segment(trained, byte_share))
 
     async def _run_training(self, function: Callable[[], None], is_optional: bool) -> bool:
         """Return False if a stop signal ended a task's child process, and earlier steps suffice."""

@@ -322,13 +322,13 @@ class Trainer:
         """The result is valid until the next step or rebase."""
         return self.session.get_live_weights(checks_frozen_parameters=False)
 
-    def encode_first_segment(self, byte_share: float) -> bool:
+    def encode_first_segment(self, trained: Weights, byte_share: float) -> bool:
         """Encode and check what the last step does not change. Return False if that cannot help."""
         manifest, bits, parent = self.runner.manifest, self._bits_per_parameter, self.base
         is_final = self.session.has_partial_step and self.recipe.rebase_alpha == 1
         if not (is_final and can_split_delta(manifest, bits)):
             return False
-        trained, plans = self.get_trained_weights(), plan_segments(manifest, bits, byte_share)
+        plans = plan_segments(manifest, bits, byte_share)
         trim_heap(trained)
         segments = [encode_delta(parent, trained, *plan) for plan in plans]
         result, self._child = assemble_turn(0, parent, segments, self._pack_used_ids())
