@@ -23,6 +23,7 @@ from mirelay.replica.runtime import ReplicaRuntime, get_monotonic_ms
 from mirelay.storage.blobs import BlobHashMismatchError, BlobStore, PartialOffsetError
 
 _FETCH_CONCURRENCY = 4  # For each of the two queues.
+_MIN_BACKLOG_COUNT = 16  # Of held blobs.
 _CONNECT_TIMEOUT_S = 2.0
 _CONNECTED_PEER_FACTOR = 3  # A peer that answers consensus is not paused, but may be slow.
 _READ_TIMEOUT_S = 3.0
@@ -239,8 +240,11 @@ class BlobFetcher:
         peer_ids = self._core.peers.peer_ids
         random.shuffle(peer_ids)
         peer_ids.sort(key=self._core.health.get_contact_ms, reverse=True)  # Silent peers are last.
-        # Only the leader is certain to have a new blob.
-        peer_ids.sort(key=lambda peer_id: peer_id != self._core.node.leader_id)
+        # Only the leader is certain to have a new blob. A backlog would fill its link.
+        leader_id, is_connected = self._core.node.leader_id, self._runtime.transport.is_connected
+        peer_ids.sort(key=lambda peer_id: peer_id != leader_id)
+        if len(self._core.held_blobs) >= _MIN_BACKLOG_COUNT:
+            peer_ids.sort(key=lambda peer_id: peer_id == leader_id or not is_connected(peer_id))
         for peer_id in peer_ids:
             url = self._core.peers.get_peer(peer_id).internal_url
             try:
