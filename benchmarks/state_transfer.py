@@ -8,6 +8,7 @@ The traffic is that of the whole loopback interface, so use a private network na
 """
 
 import asyncio
+import math
 import os
 import shutil
 import statistics
@@ -83,6 +84,8 @@ async def measure_recovery(cluster, cores, timeout_s):
         shutil.rmtree(cluster.layout.get_data_directory(Role.REPLICA, empty_id))
         commits = asyncio.create_task(time_commits(client, operator, durations_s))
         await asyncio.sleep(BASELINE_S)  # With two replicas, as during the recovery.
+        while not (durations_s or commits.done()):  # noqa: ASYNC110
+            await asyncio.sleep(_POLL_INTERVAL_S)
         baseline_count, term = len(durations_s), (await client.get_replica_status(leader_id)).term
         start_replica(cluster, empty_id, cores)
         start_s, start_counters = time.monotonic(), read_counters(cluster)
@@ -99,7 +102,7 @@ async def measure_recovery(cluster, cores, timeout_s):
         f"{sent_bytes / 1e6:.0f}",
         " / ".join(f"{cpu_s[index]:.0f}" for index in (leader_id, follower_id, empty_id)),
         describe_durations(durations_s[:baseline_count]),
-        describe_durations(durations_s[baseline_count:]),
+        describe_durations(durations_s[baseline_count:] or [math.nan]),
         str(leader.term - term),
     ]
 

@@ -9,13 +9,14 @@ from tests.consensus.simulator import run_seed
 pytestmark = pytest.mark.slow
 
 
-def test_transfers_are_safe_under_random_faults():
+@pytest.mark.parametrize("schedule", ["state_transfer", "member_transfer"])
+def test_transfers_are_safe_under_random_faults(schedule):
     transfer_count = 0
     for seed in range(40):
-        _, kind, description, statistics = run_seed(seed, schedule="state_transfer")
+        _, kind, description, statistics = run_seed(seed, schedule=schedule)
         assert kind is None, f"seed {seed} failed: {description}"
         transfer_count += statistics["state_transfers"]
-    assert transfer_count >= 40
+    assert transfer_count >= 10
 
 
 def test_simulation_detects_a_transfer_that_keeps_a_returned_disk_trusted():

@@ -99,6 +99,16 @@ async def test_empty_process_copies_a_follower_and_then_replaces_the_leader(stac
     await network.audit_ledger()
 
 
+async def test_added_replica_copies_the_state_before_it_votes(stack, tmp_path):
+    cluster = await create_cluster(stack, tmp_path, 900)
+    cluster.start_nodes(Role.REPLICA)
+    network = await stack.enter_async_context(connect_network(cluster, tmp_path))
+    new_id = await cluster.add_replica(*stack.enter_context(reserve_replicas(1)))
+    assert "Installed the state" in cluster.get_log_path(Role.REPLICA, new_id).read_text()
+    cluster.kill_node(Role.REPLICA, 0)
+    assert (await network.pay_turn(await network.add_contributor())).version == 901
+
+
 class Replicas:
     """They run in this process, so that a test can make a source fail at an exact point."""
 
@@ -302,3 +312,20 @@ async def test_two_empty_replicas_copy_a_restored_leader(stack, replicas):
     network = await replicas.connect_network(stack)
     await check_replica(network, 1)
     assert replicas.transfer_counts == {1: 1, 2: 1}
+
+
+async def test_replica_without_a_state_snapshot_copies_only_that(stack, replicas, monkeypatch):
+    network, apply_entries = (
+        await replicas.connect_network(stack),
+        ReplicaCore._apply_committed_entries,
+    )
+    await replicas.stop_replica(replica_id := await get_follower_id(network))
+    shutil.rmtree(get_directory(replicas.cluster, replica_id).state_snapshot_path)
+
+    def stall_replay(core):
+        return apply_entries(core) if core.applied_index else []
+
+    monkeypatch.setattr(ReplicaCore, "_apply_committed_entries", stall_replay)
+    replicas.start_replica(replica_id)
+    await check_replica(network, replica_id)
+    assert replicas.transfer_counts == {replica_id: 1}

@@ -13,7 +13,7 @@ from mirelay.protocol.types import BlobReference
 from mirelay.replica.blobs.inventory import BlobInventory, NamedBlob
 from mirelay.replica.blobs.retention import list_entry_names
 
-# Of the entries that a log lacks. A replay of fewer is faster than a copy of the state.
+# Of the committed entries that are not applied. Fewer are replayed faster than a state is copied.
 MIN_TRANSFER_ENTRY_COUNT = 4096
 _MIN_TRANSFER_LOG_SHARE = 1 / 64
 
@@ -52,15 +52,18 @@ class AppendFilter:
         is_next = held is not None and held.previous_index <= reply.matched_index
         return is_next or self.transfer_index is not None
 
-    def request_due_transfer(self, node: RaftNode, leader_commit_index: int) -> None:
+    def request_due_transfer(
+        self, node: RaftNode, applied_index: int, leader_commit_index: int
+    ) -> None:
         """A transfer only appends, so consensus must first replace any uncommitted entries."""
         min_count = max(MIN_TRANSFER_ENTRY_COUNT, leader_commit_index * _MIN_TRANSFER_LOG_SHARE)
         if (
             self.is_transfer_enabled
             and self.transfer_index is None
-            and node.commit_index == node.last_index <= leader_commit_index - min_count
+            and node.commit_index == node.last_index
+            and applied_index <= leader_commit_index - min_count
         ):
-            self.transfer_index = (node.last_index + leader_commit_index + 1) // 2
+            self.transfer_index = (applied_index + leader_commit_index + 1) // 2
             self._clear_request()
 
     def truncate_request(self, request: AppendRequest, last_index: int) -> AppendRequest:

@@ -218,7 +218,7 @@ class ReplicaCore:
                 self._discard_peer_releases(message.commit_index)
             if self._first_request is None and node.boot_nonce in message.nonce_vector:
                 self._first_request = message
-            self.append_filter.request_due_transfer(node, message.commit_index)
+            self.append_filter.request_due_transfer(node, self.applied_index, message.commit_index)
             message = self.append_filter.truncate_request(message, node.last_index)
         if isinstance(message, AppendReply):
             self._replaced_logs[message.source] = message.is_log_replaced

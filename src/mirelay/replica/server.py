@@ -62,6 +62,7 @@ from mirelay.replica.serving.listeners import (
 )
 from mirelay.replica.serving.public_probe import PublicProbe
 from mirelay.replica.serving.quotas import Quotas
+from mirelay.replica.transfer.messages import TRANSFER_PATH
 from mirelay.replica.transfer.receiver import TransferReceiver
 from mirelay.replica.transfer.staging import TransferStaging
 from mirelay.replica.workers.pool import WorkerPool
@@ -204,7 +205,9 @@ async def run_replica(config: ReplicaConfig, *, is_loss_accepted: bool = False) 
             remove_loss_after_recovery(directory, core.node),
             configuration_file.follow_changes(runtime, counter),
             step_down_at_expiry(core, get_expiry_s(config.certificate_file.read_bytes())),
-            pacer.adapt_rate(probes.get_delay_s, quotas.downloads.count_operations),
+            pacer.adapt_rate(
+                partial(_get_delay_s, probes, quotas), quotas.downloads.count_operations
+            ),
         )
         await runtime.hand_over_on_cancellation(serving)
 
@@ -229,6 +232,11 @@ def _open_state_snapshots(
         # Without a snapshot, the next start verifies the whole log, and salvages it if necessary.
         remove_snapshot(directory.state_snapshot_path)
         raise
+
+
+def _get_delay_s(probes: DelayProbes, quotas: Quotas) -> float | None:
+    """During a state transfer, every commit may need this replica."""
+    return probes.get_delay_s(is_weighted=quotas.downloads.count_operations(TRANSFER_PATH) > 0)
 
 
 def _has_turn(core: ReplicaCore, account_id: str) -> bool:

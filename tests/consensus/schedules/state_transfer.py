@@ -6,17 +6,13 @@ from mirelay.consensus.log_transfer import create_transfer_write
 from tests.consensus.schedules import moved_replica
 
 
-class Schedule(moved_replica.Schedule):
+class TransferFaults:
+    """A mixin for a `Simulation`."""
+
     def __init__(self, *arguments):
         super().__init__(*arguments)
         self._faults[self.inject_state_transfer] = 8
         self._weights.append(8)
-
-    def inject_move(self, replica_id):
-        """A transfer then carries the `Rejoin` that refutes the returned disk."""
-        super().inject_move(replica_id)
-        if self.random.random() < 0.7:
-            self.inject_state_transfer(replica_id)
 
     def inject_state_transfer(self, replica_id):
         """The installation can end at any entry, and the disk can lack every new blob."""
@@ -37,5 +33,14 @@ class Schedule(moved_replica.Schedule):
                 lambda: setattr(machine, "counter", None),
             )
             machine.store.write(write)
+            cluster.checker.record_write(replica_id, write)
             cluster.statistics["state_transfers"] += 1
         cluster.start_replica(replica_id)
+
+
+class Schedule(TransferFaults, moved_replica.Schedule):
+    def inject_move(self, replica_id):
+        """A transfer then carries the `Rejoin` that refutes the returned disk."""
+        super().inject_move(replica_id)
+        if self.random.random() < 0.7:
+            self.inject_state_transfer(replica_id)

@@ -8,6 +8,9 @@ import sys
 from dataclasses import replace
 from unittest.mock import patch
 
+import msgspec
+
+from mirelay.consensus.log import LogWrite
 from mirelay.consensus.log_transfer import create_transfer_write
 from mirelay.replica import append_filter
 from tests.deterministic.machine import SnapshotFile
@@ -77,7 +80,7 @@ class Receiver:
 
     def _install_files(self, snapshot, entries, blobs):
         world, machine, sources = self._world, self._machine, self._list_sources()
-        last_index = machine.log.get_last_index()
+        last_index = min(machine.log.get_last_index(), len(entries))
         is_prefix = machine.log.get_entries(1, last_index + 1, sys.maxsize) == entries[:last_index]
         assert is_prefix, "The log has changed during the transfer."
         if not sources or machine.is_disk_full:
@@ -91,13 +94,16 @@ class Receiver:
                 machine.blob_sizes.setdefault(blob.hash, blob.size_bytes)
             else:
                 world.record_event("transfer", "absent_blob", machine)
-        write = create_transfer_write(
-            machine.identity.index,
-            machine.log.load_hard_state(),
-            entries[last_index:],
-            len(entries),
-            lambda: setattr(machine, "write_counter", None),
-        )
+        hard_state = machine.log.load_hard_state()
+        if new_entries := entries[last_index:]:
+            arguments = machine.identity.index, hard_state, new_entries, len(entries)
+            write = create_transfer_write(
+                *arguments, lambda: setattr(machine, "write_counter", None)
+            )
+        else:
+            world.record_event("transfer", "only_state", machine)
+            index = max(hard_state.commit_index, len(entries))
+            write = LogWrite(msgspec.structs.replace(hard_state, commit_index=index), ())
         machine.log.write(write)
         machine.snapshot = snapshot
         world.start_machine(machine)

@@ -95,7 +95,7 @@ def create_applications(
         [
             *internal_api.routes,
             *UploadFeed(runtime, blobs).routes,
-            TransferSource(runtime.snapshots, blobs, quotas, pacer).route,
+            TransferSource(runtime, blobs, quotas, pacer).route,
             *status_api.internal_routes,
             web.post(POLL_BATCH_PATH, presence_api.post_batch),
             web.post(REQUEST_BATCH_PATH, write_api.post_batch),

@@ -22,6 +22,7 @@ _IDLE_INTERVAL_S = 2.0
 _TIMEOUT_S = 5.0
 _LOSS_DELAY_S = 0.1  # A probe with this delay is lost. The kernel would repeat it only after 1 s.
 _MAX_LOSS_COUNT = 2  # After this many consecutive losses, a probe waits for `_TIMEOUT_S`.
+_SHORT_ROUND_TRIP_S, _LONG_ROUND_TRIP_S = 0.01, 0.08  # journal/state-transfer.md
 _BASE_WINDOW_S = 60.0  # A longer route counts as congestion for at most this time.
 _OVERDUE_MARGIN_S = 0.1  # A busy event loop may not have noticed yet that a probe has ended.
 _TCP_INFO_RTT = struct.Struct("68xI")  # `tcpi_rtt` in Linux's `struct tcp_info`, in microseconds.
@@ -39,6 +40,10 @@ class PathDelay:
     @property
     def min_round_trip_s(self) -> float:
         return self._samples[0][1]
+
+    @property
+    def weight(self) -> float:
+        return max(_LONG_ROUND_TRIP_S / max(self.min_round_trip_s, _SHORT_ROUND_TRIP_S), 1)
 
     def record_round_trip(self, now: float, round_trip_s: float) -> None:
         samples = self._samples
@@ -60,10 +65,16 @@ class DelayProbes:
         self._count_downloads = count_downloads
         self._reachable_paths: set[PathDelay] = set()
 
-    def get_delay_s(self) -> float | None:
-        """The median ignores a minority of congested peers, and a peer on the same switch."""
+    def get_delay_s(self, *, is_weighted: bool = False) -> float | None:
+        """The median ignores a minority of congested peers, and a peer on the same switch.
+
+        `is_weighted` multiplies the delay of short paths, whose commits a queue slows the most.
+        """
         overdue_time = time.monotonic() - _OVERDUE_MARGIN_S
-        delays_s = [path.get_delay_s(overdue_time) for path in self._reachable_paths]
+        delays_s = [
+            path.get_delay_s(overdue_time) * (path.weight if is_weighted else 1)
+            for path in self._reachable_paths
+        ]
         return statistics.median_low(delays_s) if delays_s else None
 
     async def run(self) -> None:

@@ -96,18 +96,21 @@ class TransferReceiver:
 
     async def _run_transfer(self, min_index: int) -> NoReturn:
         start_time, last_index = time.monotonic(), self._core.node.last_index
-        _logger.info("Starting a state transfer, because the log ends at index %d.", last_index)
+        _logger.info("Starting a state transfer at applied index %d.", self._core.applied_index)
         self._failed_ids.clear()
         await asyncio.to_thread(self._staging.discard_files)
         await asyncio.to_thread(create_directory, self._staging.root)
         self._staged_tail = self._runtime.snapshots.log.read_tail(last_index)
         await self._wait_for_connections()
         prefix = await self._ask_peers("state", partial(self._download_state, min_index))
-        await self._ask_peers("log", partial(self._download_log, prefix))
+        if prefix.tail.index > last_index:
+            await self._ask_peers("log", partial(self._download_log, prefix))
+        elif self._runtime.snapshots.log.read_tail(prefix.tail.index) != prefix.tail:
+            raise TransferError(f"this log has another entry {prefix.tail.index}")
         await self._ask_peers("blobs", self._download_blobs)
         await asyncio.to_thread(self._staging.mark_complete, prefix)
         raise RestartRequiredError(
-            f"entries {last_index + 1} to {prefix.tail.index}, their state and their blobs "
+            f"the state at index {prefix.tail.index}, its log and its blobs "
             f"were transferred in {time.monotonic() - start_time:.1f} s"
         )
 

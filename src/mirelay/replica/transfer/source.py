@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import AsyncGenerator
 from contextlib import aclosing, closing
 
@@ -12,7 +13,7 @@ from mirelay.consensus.errors import LogCorruptionError
 from mirelay.protocol.api import MAX_REQUEST_BYTES
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.replica.disk.snapshot_database import UnusableSnapshotError
-from mirelay.replica.disk.state_snapshots import StateSnapshots
+from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.replica.serving.downloads import BLOCK_TIMEOUT_S
 from mirelay.replica.serving.http import read_body
 from mirelay.replica.serving.pacing import BulkPacer
@@ -32,6 +33,7 @@ from mirelay.storage.blobs import BlobStore
 # Consensus shares the event loop, and waits for the creation of one frame at most.
 _FRAME_BYTES = 64 * 1024
 _BLOB_FRAME_BYTES = 256 * 1024  # A thread reads it.
+_YIELD_STEP_S, _MAX_YIELD_S = 0.002, 0.02
 _MAX_REQUEST_BYTES = 16 * MAX_REQUEST_BYTES  # A prefix lists every term.
 
 _logger = logging.getLogger(__name__)
@@ -39,9 +41,10 @@ _logger = logging.getLogger(__name__)
 
 class TransferSource:
     def __init__(
-        self, snapshots: StateSnapshots, blobs: BlobStore, quotas: Quotas, pacer: BulkPacer
+        self, runtime: ReplicaRuntime, blobs: BlobStore, quotas: Quotas, pacer: BulkPacer
     ) -> None:
-        self._snapshots, self._log = snapshots, snapshots.log
+        self._node = runtime.core.node
+        self._snapshots, self._log = runtime.snapshots, runtime.snapshots.log
         self._blobs = blobs
         self._quotas = quotas
         self._pacer = pacer
@@ -89,7 +92,14 @@ class TransferSource:
             async with asyncio.timeout(BLOCK_TIMEOUT_S):
                 await response.write(data[:size_bytes])
             data = data[size_bytes:]
+        await self._yield_to_commits()
+
+    async def _yield_to_commits(self) -> None:
+        """The log's thread would wait for the interpreter lock after each call of SQLite."""
         await asyncio.sleep(0)  # Neither the pacer nor a write has to yield.
+        deadline = time.monotonic() + _MAX_YIELD_S
+        while self._node.has_outstanding_write and time.monotonic() < deadline:  # noqa: ASYNC110
+            await asyncio.sleep(_YIELD_STEP_S)
 
     async def _read_state(self) -> AsyncGenerator[StateItems, None]:
         with closing(self._snapshots.iterate_batches(_FRAME_BYTES)) as batches:

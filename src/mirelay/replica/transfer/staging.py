@@ -10,7 +10,9 @@ from contextlib import closing
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
+from mirelay.consensus.log import LogWrite
 from mirelay.consensus.log_store import SqliteLogStore, VerifiedPrefix
 from mirelay.consensus.log_transfer import create_transfer_write
 from mirelay.consensus.messages import Entry
@@ -60,16 +62,19 @@ class TransferStaging:
         prefix = msgspec.msgpack.decode(self._marker_path.read_bytes(), type=VerifiedPrefix)
         state_path, log_path = self._directory.state_snapshot_path, self._directory.log_path
         with closing(StateSnapshots(state_path, log_path, counter.has_lost_writes)) as snapshots:
+            log, index = snapshots.log, prefix.tail.index
             for path in sorted(self.root.glob("*.log")):
-                _install_batch(path, snapshots.log, replica_id, prefix.tail.index, counter)
+                _install_batch(path, log, replica_id, index, counter)
                 path.unlink()  # The disk needs no space for two copies.
-            if not snapshots.log.has_prefix(prefix):
-                raise TransferError(f"the log lacks the transferred entry {prefix.tail.index}")
+            if log.get_last_index() < index or log.read_tail(index) != prefix.tail:
+                raise TransferError(f"the log lacks the transferred entry {index}")
+            if (hard_state := log.load_hard_state()).commit_index < index:  # It needed no batch.
+                log.write(LogWrite(replace(hard_state, commit_index=index), ()))
         if self.state_path.exists():
             remove_snapshot(state_path)
             self.state_path.rename(state_path)
             fsync_directory(self._directory.root)
-        _logger.info("Installed the state and the log through index %d.", prefix.tail.index)
+        _logger.info("Installed the state and the log through index %d.", index)
 
 
 def _install_batch(
