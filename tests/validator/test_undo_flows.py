@@ -85,7 +85,7 @@ async def test_chain_whose_rate_fails_every_turn_resumes_without_the_operator(tm
     def create_weights(trainer):
         weights = trainer.get_trained_weights().copy()
         if trainer.recipe.learning_rate > 2:
-            weights.parameters[0] = math.nan
+            weights.parameters[:] = math.nan
         return weights
 
     def is_lower(previous, current):
