@@ -17,6 +17,7 @@ from mirelay.operator.recovery.backup import create_backup, read_entry_hash, ver
 from mirelay.operator.recovery.backup_files import BackupError
 from mirelay.replica.blobs import averages, replay
 from mirelay.replica.disk.data_directory import DataDirectory
+from mirelay.replica.entry_reader import EntryReader
 from mirelay.storage.blobs import get_blob_path
 from tests.support.commands import run_mirelay_process
 from tests.support.end_to_end import archive as shared_archive
@@ -32,8 +33,8 @@ def shorten_intervals(monkeypatch):
     monkeypatch.setattr(averages, "CHECKPOINT_INTERVAL", 2)
 
 
-def spy_on_entries():
-    return patch.object(Ledger, "apply_entry", autospec=True, side_effect=Ledger.apply_entry)
+def spy_on_entries(method=EntryReader.read_entry, owner=EntryReader):
+    return patch.object(owner, method.__name__, autospec=True, side_effect=method)
 
 
 def list_indexes(spy):
@@ -158,7 +159,7 @@ async def test_resumed_verification_decides_only_new_entries_and_misses_no_chang
                 verify_new_entries([*lines[:index], *items, *lines[index + 1 :]], directory)
     with pytest.raises(LedgerVerificationError, match="is truncated"):
         verify_new_entries(lines[:count], directory)
-    with spy_on_entries() as spy:
+    with spy_on_entries(Ledger.apply_entry, Ledger) as spy:
         summary = verify_new_entries(lines, directory)
     assert list_indexes(spy) == list(range(count + 1, len(lines) + 1))
     assert summary == verify_ledger(lines)

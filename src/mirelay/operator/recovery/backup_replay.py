@@ -1,5 +1,6 @@
 """Replays a backup's log from its stored state, and lists the files that the log needs."""
 
+from contextlib import ExitStack, closing
 from dataclasses import dataclass
 from pathlib import Path
 from sqlite3 import Connection
@@ -17,6 +18,7 @@ from mirelay.operator.recovery.backup_files import has_checkpoint
 from mirelay.operator.recovery.backup_log import has_tail
 from mirelay.protocol.entries import GENESIS_INDEX, decode_body
 from mirelay.protocol.network import REPLICA_COUNTS
+from mirelay.protocol.rules_versions import require_known_rules
 from mirelay.protocol.types import BlobReference
 from mirelay.replica.blobs.retention import BlobRetention, list_entry_names
 from mirelay.replica.core import AppliedState
@@ -105,15 +107,18 @@ def is_resumable(connection: Connection, store: StateStore[VerifiedPrefix]) -> b
 
 
 def replay_log(log_path: Path, store: StateStore[VerifiedPrefix] | None = None) -> ReplayedLog:
-    """Advance `store` to the commit index. The result is valid until `store` changes."""
+    """Advance `store` to the commit index. The result is valid until `store` changes.
+
+    Only without `store` are the entries decided again, which takes most of a replay's time.
+    """
     commit_index = _read_commit_index(log_path)
-    with read_snapshot(log_path) as connection:
+    with read_snapshot(log_path) as connection, ExitStack() as stack:
         hard_state, tail = log_format.read_state(connection)
         if store is not None and not is_resumable(connection, store):
             store.clear()
         start_index = store.saved[0].tail.index if store and store.saved else GENESIS_INDEX
         entries = log_format.read_entries(connection, start_index, tail.index + 1)
-        first = next(entries)
+        first = next(stack.enter_context(closing(entries)))
         if store and store.saved:
             term_starts, applied = list(store.saved[0].term_starts), store.saved[1]
             body = applied.derived_bodies.get(start_index) or cast(bytes, first.payload)
@@ -126,7 +131,9 @@ def replay_log(log_path: Path, store: StateStore[VerifiedPrefix] | None = None) 
         for entry in entries:  # So `reader` asks only for the genesis entry.
             if entry.index > commit_index and ledger.state is applied.ledger_state:
                 ledger = ledger.fork()
-            ledger.apply_entry(reader.read_entry(entry, ledger.last_entry))
+            ledger_entry = reader.read_entry(entry, ledger.last_entry)
+            require_known_rules(ledger_entry.rules_version)
+            (ledger.apply_decided_entry if store else ledger.apply_entry)(ledger_entry)
             if entry.index > commit_index:
                 uncommitted_names += list_entry_names(entry)
                 continue
