@@ -11,7 +11,7 @@ import msgspec
 
 from mirelay.consensus.configuration import ConfigurationHistory, find_configuration_loss
 from mirelay.consensus.errors import RollbackError
-from mirelay.consensus.log import LogLoss, WriteId, create_genesis_write
+from mirelay.consensus.log import LogLoss, LogWrite, WriteId, create_genesis_write
 from mirelay.consensus.messages import AppendRequest, TransferRequest
 from mirelay.consensus.node import RaftConfig, RaftNode
 from mirelay.consensus.write_counter import is_state_current
@@ -358,6 +358,9 @@ class Cluster:
         self.stop_replica(replica_id)
         self.machines[replica_id].store = backup.copy() if backup else GuardedLogStore()
         self.damaged_ids.add(replica_id)
+        if backup:  # That of another replica has entries that this one has never written.
+            entries = backup.get_entries(1, backup.get_last_index() + 1, 1 << 60)
+            self.checker.record_write(replica_id, LogWrite(backup.load_hard_state(), entries))
         self.start_replica(replica_id)
 
     def _deliver_message(self, message):

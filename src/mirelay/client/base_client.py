@@ -355,6 +355,8 @@ class BaseClient:
 
     async def _call_replica(self, call: ApiCall[T], replica_id: int) -> T:
         """Make one attempt, for routes that describe the replica and not the ledger."""
+        if replica_id not in self.replica_ids:
+            raise NetworkUnavailableError(f"Replica {replica_id} is not in {self.replica_ids}.")
         timeout_s = min(SILENCE_TIMEOUT_S, self._timeout_s)
         try:
             return await self._transport.send_attempt(call, replica_id, timeout_s)
