@@ -113,7 +113,7 @@ class SequenceInjector(FaultInjector):
             for from_s in (start_s, (start_s + end_s) / 2)
         ]
         lost = [
-            f"{turn.assignment.turn_id} {turn.outcome or 'deferred'}"
+            f"{turn.assignment.turn_id} {'refused' if turn.is_refused else turn.outcome}"
             for turn in turns
             if not turn.acceptance and (turn.decided_s or 0) > start_s
         ]

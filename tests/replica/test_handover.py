@@ -105,7 +105,7 @@ def test_fast_chain_replaces_a_distant_leader_unless_load_explains_it(cpu_share,
 @pytest.mark.parametrize(("delay_count", "expected_count"), [(1, 0), (7, 1)])
 def test_fast_chain_replaces_a_leader_with_frequent_short_delays(delay_count, expected_count):
     network = start_fast_chain()
-    for delay_ms in delay_count * [200, 0]:
+    for delay_ms in delay_count * [240, 0]:
         network.first_leader.send_delay_ms = delay_ms
         network.run_for(1000)
     network.run_for(CONFIRMATION_MS)

@@ -23,8 +23,9 @@ _SLOW_RATIO = 1.5
 # A version needs about four of the leader's round trips, so a fast chain justifies a handover for a
 # smaller gain (journal/slow-machines.md). These are its share of a version's time, and its minimum.
 _DISTANCE_GAP_SHARE, _MIN_DISTANCE_MS, _DISTANCE_RATIO = 1 / 20, 25, 1.3
-_JITTER_GAP_SHARE, _MIN_JITTER_MS = 1 / 10, 80
-_BUSY_CPU_SHARE = 0.4  # From here on, the load explains a leader's delays, and would move with it.
+_JITTER_GAP_SHARE, _MIN_JITTER_MS = 1 / 10, 150
+_BUSY_CPU_SHARE = 0.6  # From here on, the load explains a leader's delays, and would move with it.
+_BLOCK_LENGTH = 6  # Round trips to one peer, which are measured twice a second.
 _MAX_LAG_INTERVALS = 4  # A successor stores every entry that was committed before these.
 _RETRY_DELAY_MS = 30_000  # Until a replica that did not take over is selected again.
 
@@ -113,9 +114,9 @@ class HandoverPolicy:
     def _compute_successor_limit_ms(self, now_ms: int, version_gap_ms: float | None) -> float:
         """Return the highest latency of a follower that is significantly faster than this one."""
         write_ms = self._health.compute_write_latency_ms(now_ms)
-        typical_ms, best_ms, quartile_ms = (
+        typical_ms, best_ms, worst_ms = (
             (self._health.compute_round_trip_ms(now_ms, summarize) or 0) + write_ms
-            for summarize in (get_recent_median, min, _get_upper_quartile)
+            for summarize in (get_recent_median, _get_recent_minimum, _get_repeated_maximum)
         )
         limit_ms = min(typical_ms - _SLOW_MS, typical_ms / _SLOW_RATIO)
         if version_gap_ms is None or self._health.cpu_share >= _BUSY_CPU_SHARE:
@@ -126,7 +127,7 @@ class HandoverPolicy:
             limit_ms,
             min(best_ms - distance_ms, best_ms / _DISTANCE_RATIO),  # Load does not inflate it.
             # Losses and pauses delay only some messages. The successor must have none of them.
-            min(quartile_ms - jitter_ms, quartile_ms / _SLOW_RATIO, best_ms + _MIN_DISTANCE_MS),
+            min(worst_ms - jitter_ms, worst_ms / _SLOW_RATIO, best_ms + _MIN_DISTANCE_MS),
         )
 
     def _confirm_cause(self, cause: Cause, is_present: bool, now_ms: int) -> bool:
@@ -147,8 +148,15 @@ class HandoverPolicy:
         return handover
 
 
-def _get_upper_quartile(values: Sequence[int]) -> int:
-    return sorted(values)[3 * (len(values) - 1) // 4]
+def _get_recent_minimum(values: Sequence[int]) -> int:
+    return min([*values][-_BLOCK_LENGTH:])
+
+
+def _get_repeated_maximum(values: Sequence[int]) -> int:
+    """Return the highest value that two blocks reach, so that a single pause does not count."""
+    newest = [*reversed(values)]
+    maxima = [max(newest[i : i + _BLOCK_LENGTH]) for i in range(0, len(newest), _BLOCK_LENGTH)]
+    return sorted([0, *maxima])[-2]
 
 
 def _compute_latency_ms(report: HealthReport) -> int:
