@@ -129,7 +129,7 @@ async def test_overturned_turn_voids_its_successor_if_the_inverse_fails(start_ne
     await challenger.send_request(commands.OpenChallenge(turn.turn_id, BOND))
     await network.validator.report_challenge(1, is_upheld=True)
     await check_settlement(network, cheater, turn.turn_id, Outcome.OVERTURNED, forfeited=DEPOSIT)
-    terms = (await network.validator._wait_for_job(f"undo-{turn.turn_id}-1-0")).undo
+    terms = (await network.validator._wait_for_job(f"undo-{turn.turn_id}-0")).undo
     subject = turn.turn_id, compute_subject_hash(turn, terms), 1, turn.submission.weights_hash
     await network.validator.send_request(commands.ReportUndo(*subject, Reason("inverse_failed")))
     await check_settlement(network, successor, next_turn.turn_id, Outcome.VOIDED)

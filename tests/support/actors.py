@@ -237,7 +237,8 @@ class ScriptedValidator(_Poller):
 
     async def report_undo(self, turn_id, head_version):
         """Subtract the whole delta, without a check."""
-        job = await self._wait_for_job(f"undo-{turn_id}-{head_version}-100")
+        job = await self._wait_for_job(f"undo-{turn_id}-100")
+        assert job.undo.head.version == head_version
         turn, head_hash = job.turn, job.undo.head.weights_hash
         versions = head_version, turn.parent_version, turn.version
         head, parent, child = [await self._synchronizer.get_weights(item) for item in versions]
