@@ -27,10 +27,12 @@ from mirelay.replica.serving.http import (
     create_json_response,
     read_body,
 )
+from mirelay.replica.serving.idle_priority import wait_until_idle
 from mirelay.replica.serving.quotas import Quotas
 from mirelay.replica.signed_messages import admit_message
 
 _MAX_BATCH_COUNT = 4  # A batch is answered after its commit, so one would double the latency.
+_ITEMS_PER_STEP = 16  # Of a batch. A handoff waits for at most these.
 
 _MAX_PADDING_BYTES = 1024
 
@@ -115,7 +117,9 @@ class WriteApi:
         items = decode_json(await read_body(request, batches.MAX_BATCH_BYTES), _BATCH_DECODER)
         self._core.get_proposer()
         futures: list[_PendingOutcome] = []
-        for item in items:
+        for index, item in enumerate(items):
+            if index % _ITEMS_PER_STEP == 0:
+                await wait_until_idle()
             add_passed_checks(item.passed_checks)
             try:
                 operation = decode_json(item.message.payload, commands.REQUEST_DECODER)

@@ -34,7 +34,7 @@ SocketHandover = Callable[[socket.socket, int], bool]
 
 
 class Admission:
-    """Each loop iteration admits one socket of each class, round-robin over addresses."""
+    """Admits a few sockets of a class at a time, round-robin over addresses."""
 
     def __init__(
         self, create_connection: Callable[[], Connection], hand_over_socket: SocketHandover | None
@@ -43,7 +43,8 @@ class Admission:
         self._loop = asyncio.get_running_loop()
         self._create_connection = create_connection
         self._hand_over_socket = hand_over_socket
-        self._queues = {item: FairQueue(1, 0.001) for item in TrafficClass}
+        self._queues = {item: FairQueue(3, 0.002, is_deferrable=True) for item in TrafficClass}
+        self._queues[TrafficClass.TURN] = FairQueue(1, 0.001)
         self._listeners: list[socket.socket] = []
         self._waiting_sockets: set[socket.socket] = set()
         self._tasks: set[asyncio.Task[None]] = set()

@@ -6,6 +6,8 @@ import time
 from collections import OrderedDict, deque
 from collections.abc import Callable
 
+from mirelay.replica.serving.idle_priority import call_when_idle
+
 MIN_BACKLOG_LENGTH = 64
 
 
@@ -16,7 +18,11 @@ class FairQueue:
     would wait for one request of every open connection (journal/input-limits.md).
     """
 
-    def __init__(self, max_batch_length: int, max_batch_duration_s: float) -> None:
+    def __init__(
+        self, max_batch_length: int, max_batch_duration_s: float, *, is_deferrable: bool = False
+    ) -> None:
+        """The batches of a queue that `is_deferrable` wait until the loop is idle."""
+        self._is_deferrable = is_deferrable
         self._batch_length = self._max_batch_length = max_batch_length
         self._max_batch_duration_s = max_batch_duration_s
         self._queues: OrderedDict[str, deque[Callable[[], object]]] = OrderedDict()
@@ -46,7 +52,10 @@ class FairQueue:
     def _schedule_batch(self) -> None:
         if self._queues and not self._is_batch_scheduled:
             self._is_batch_scheduled = True
-            asyncio.get_running_loop().call_soon(self._run_batch)
+            if self._is_deferrable:
+                call_when_idle(self._run_batch)
+            else:
+                asyncio.get_running_loop().call_soon(self._run_batch)
 
     def _run_batch(self) -> None:
         loop, end_time = asyncio.get_running_loop(), time.monotonic() + self._max_batch_duration_s

@@ -15,7 +15,7 @@ def find_claimed_class(client_hello: bytes) -> TrafficClass:
 
 
 class TrafficQueues:
-    """Each loop iteration runs one batch of every queue, and a commit takes several iterations."""
+    """Each loop iteration runs one batch of every queue, unless that queue is deferrable."""
 
     def __init__(self) -> None:
         # Connections that carried a valid poll, upload or priority token of a called account.
@@ -23,11 +23,12 @@ class TrafficQueues:
         # Anyone can claim a class, and then competes only with its other members.
         self.claimed = {
             TrafficClass.TURN: FairQueue(8, 0.002),
-            TrafficClass.DRAW: FairQueue(12, 0.002),
+            TrafficClass.DRAW: FairQueue(24, 0.004, is_deferrable=True),
         }
-        self.requests = FairQueue(16, 0.002)  # This and the following are for the default class.
-        self.relayed_reads = FairQueue(32, 0.002)  # They cost a tenth of a write.
-        self.handshakes = FairQueue(2, 0.001)  # One would use up a batch of `requests`.
+        # The default class.
+        self.requests = FairQueue(48, 0.006, is_deferrable=True)
+        self.relayed_reads = FairQueue(32, 0.002)  # They cost a tenth of a write, and pass writes.
+        self.handshakes = FairQueue(6, 0.003, is_deferrable=True)  # One would fill another batch.
         self.downloads = FairQueue(1, 0.001)
 
     def select_queue(self, claimed_class: TrafficClass, has_priority: bool) -> FairQueue:
