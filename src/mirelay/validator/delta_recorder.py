@@ -134,7 +134,7 @@ class DeltaRecorder:
             if self.unsigned_versions:
                 self.unsigned_versions &= {*history.list_unread_versions(1, last_version)}
             pending = set(self._list_pending_versions(history, last_version))
-            unsigned = sorted(self.unsigned_versions.difference(incomplete))[-MAX_PAGE_SIZE:]
+            unsigned = sorted(self.unsigned_versions.difference(incomplete))[-_BLOCK_SIZE:]
             if not (versions := [item for item in incomplete + unsigned if item not in pending]):
                 return False
             lost_versions = LostVersions(self._client)

@@ -7,9 +7,11 @@ from torch import Tensor
 from mirelay.client.errors import InvalidResponseError
 from mirelay.client.network_client import NetworkClient
 from mirelay.protocol import averages
+from mirelay.protocol.api import Job
 from mirelay.protocol.commands import ReportEvaluation
 from mirelay.protocol.evaluations import create_evaluation
-from mirelay.protocol.records import Evaluation, Turn
+from mirelay.protocol.records import Evaluation
+from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.tasks.classification import compute_class_metrics
 from mirelay.tasks.task import Dataset
 from mirelay.tasks.training.bias_refit import fit_bias_offsets
@@ -24,9 +26,10 @@ _MAX_REFIT_EXAMPLE_COUNT = 16_384
 
 class Evaluator:
     def __init__(self, client: NetworkClient, worker: Worker, reader: VersionReader) -> None:
-        self._client, self._worker, self._reader = client, worker, reader
+        self._client, self.worker, self._reader = client, worker, reader
 
-    async def evaluate_turn(self, turn: Turn, subject_hash: str) -> ReportEvaluation:
+    async def run_job(self, job: Job) -> ReportEvaluation:
+        turn, subject_hash = job.turn, compute_subject_hash(job.turn)
         if turn.version is None:
             raise InvalidResponseError("The job has no version.")
         is_first = (await self._client.get_status()).evaluation is None
@@ -38,7 +41,7 @@ class Evaluator:
         self, version: int
     ) -> tuple[Evaluation, averages.BiasRefit | UnsetType]:
         """The evaluation omits the refit, whose own examples would overstate its gain."""
-        worker, average = self._worker, await self._reader.get_average(version)
+        worker, average = self.worker, await self._reader.get_average(version)
         runner, weights = worker.runner, average.weights
 
         def measure_average(dataset: Dataset) -> tuple[Evaluation, averages.BiasRefit | UnsetType]:

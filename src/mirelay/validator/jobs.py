@@ -16,7 +16,6 @@ from mirelay.validation import gate
 from mirelay.validation.public_limits import GateLimits
 from mirelay.validation.secret_sample import HashedWeights
 from mirelay.validator.audits import Auditor
-from mirelay.validator.evaluations import Evaluator
 from mirelay.validator.evidence import judge_evidence
 from mirelay.validator.findings import convert_finding
 from mirelay.validator.gradients import GradientCache
@@ -48,7 +47,6 @@ class JobRunner:
         self._terms = terms
         self._gradients = gradients
         self._auditor = auditor
-        self._evaluator = Evaluator(client, worker, reader)
 
     async def run_job(self, job: Job) -> commands.ValidatorRequest:
         turn, subject_hash = job.turn, compute_subject_hash(job.turn, job.challenge)
@@ -65,8 +63,6 @@ class JobRunner:
                 return commands.ReportConfirmation(
                     turn.turn_id, subject_hash, finding, challenge.challenge_id
                 )
-            case JobKind.EVALUATION:
-                return await self._evaluator.evaluate_turn(turn, subject_hash)
             case _:
                 raise InvalidResponseError(f"The job has the unexpected kind {job.kind}.")
 

@@ -42,6 +42,7 @@ from mirelay.validator.connection import (
 )
 from mirelay.validator.copies import CopySources
 from mirelay.validator.delta_recorder import DeltaRecorder
+from mirelay.validator.evaluations import Evaluator
 from mirelay.validator.findings import describe_verdict
 from mirelay.validator.gates import GateRunner
 from mirelay.validator.gradients import GradientCache
@@ -73,10 +74,8 @@ _OBSOLETE_VERDICT_CODES = (
 )
 _FATAL_ERRORS = (RequestError, HistoryDivergedError, UpgradeRequiredError, FrozenWeightsError)
 _NETWORK_ERRORS = (NetworkUnavailableError, InvalidResponseError)
-# Each other kind has its own poll and worker, so that no long job delays it.
-_REVIEW_KINDS = tuple(
-    kind for kind in JobKind if kind not in (JobKind.GATE, JobKind.UNDO, JobKind.STEERING)
-)
+# Each other kind has its own poll, so that no long job delays it, and it delays no audit.
+_REVIEW_KINDS = (JobKind.AUDIT, JobKind.CHALLENGE, JobKind.CONFIRMATION)
 
 _logger = logging.getLogger(__name__)
 
@@ -200,8 +199,9 @@ class _Validator:
             self._head_reader,
             lambda: self._create_reader("undo-weights", LostVersions(client)),
         )
-        await self._wait_for_secret(steering.worker)
-        await self._wait_for_secret(undos.worker)
+        evaluator = Evaluator(client, self._gradient_worker, self._create_reader("average-weights"))
+        for worker in self._workers[2:]:
+            await self._wait_for_secret(worker)
         # The leader assigns turns once a validator polls, so the first poll waits for the replay.
         await self._prepare_gates(gates, terms)
         review_worker.copy_backend(gate_worker)
@@ -218,6 +218,7 @@ class _Validator:
                 self._prefetch_segments(),
                 self._serve_jobs(gates, (JobKind.GATE,), usage),
                 self._serve_jobs(undos, (JobKind.UNDO,), usage),
+                self._serve_jobs(evaluator, (JobKind.EVALUATION,), usage),
                 self._serve_jobs(reviews, _REVIEW_KINDS, usage),
                 self._serve_jobs(steering, (JobKind.STEERING,), usage),
             )
@@ -315,9 +316,8 @@ class _Validator:
                 version = (await self._client.get_head()).version
                 metric = (await terms.fetch_terms()).metric
                 await auditor.fetch_signatures(self._gate_worker, version, metric)
-                if self._recorder.is_replaying or not await self._recorder.retry_versions(
-                    version, metric
-                ):
+                is_busy = self._recorder.is_replaying or self._load.is_overloaded
+                if is_busy or not await self._recorder.retry_versions(version, metric):
                     delay_s = _BACKGROUND_POLL_INTERVAL_S
 
     async def _refresh_gradients(self, gradients: GradientCache) -> NoReturn:
@@ -359,7 +359,7 @@ class _Validator:
                     _logger.info("Switched to the secret dataset %s.", worker.secret_data_hash)
                     continue
                 if job is not None:
-                    if worker in (self._steering_worker, self._undo_worker):
+                    if worker in self._workers[2:]:
                         worker.copy_backend(self._gate_worker)
                     await run_until_first_exit(
                         self._complete_job(runner, job),
@@ -466,7 +466,6 @@ class _Validator:
                     return
 
     async def _wait_until_deferred(self, job: Job) -> None:
-        """Audits wait for an evaluation, because they share its worker."""
         while self._load.allows_job(job.kind):  # noqa: ASYNC110
             await asyncio.sleep(_LEASE_RENEWAL_S)
         _logger.info("Dropping %s, because too many audits are pending.", job.job_id)

@@ -9,6 +9,7 @@ from mirelay.client.frozen_blobs import repair_frozen_blobs
 from mirelay.client.lineage_average import LineageAverage
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import MIN_DISK_SNAPSHOT_COUNT, WeightsSynchronizer
+from mirelay.ledger.lineage import CHECKPOINT_INTERVAL
 from mirelay.protocol.records import Version
 from mirelay.validation.secret_sample import HashedWeights
 from mirelay.validator.lost_versions import LostVersions
@@ -17,6 +18,7 @@ from mirelay.weights.model_weights import Weights
 _MIN_RECENT_COUNT = 2  # The head, and a child whose acceptance is not committed yet.
 _MAX_RECENT_COUNT = 34  # Audits and evaluations then replay nothing.
 _MAX_RECENT_BYTES = 1 << 30
+_MAX_AVERAGED_COUNT = 2 * CHECKPOINT_INTERVAL
 
 
 class RecentWeights:
@@ -88,6 +90,19 @@ class VersionReader:
     async def get_average(self, version: int) -> LineageAverage:
         """Return the running average at `version`. The next call modifies it."""
         return await self._averages.get_average(version)
+
+    async def select_average_version(self, version: int) -> int | None:
+        """Return `version` or an ancestor whose average needs no long replay, or else None.
+
+        After a long revert, replicas take a while to store the average near the head again.
+        """
+        lineage = await self.list_lineage(version, _MAX_AVERAGED_COUNT)
+        if len(lineage) < _MAX_AVERAGED_COUNT:
+            return version
+        stored_versions = {item.version for item in await self._client.get_averages()}
+        if stored_versions.intersection(record.version for record in lineage):
+            return version
+        return max((item for item in stored_versions if item < lineage[0].version), default=None)
 
     async def _read_record(self, record: Version) -> Weights:
         return (await self.get_weights(record.version, record.weights_hash)).weights
