@@ -3,8 +3,12 @@
 import asyncio
 
 import pytest
+import torch
 
+from mirelay.tasks.metric.factor import create_diagonal_factor
+from mirelay.tasks.metric.metric import Metric, TensorMetric
 from mirelay.validation import delta_history, signature_table
+from mirelay.validation.shared_signatures import SharedSignatures
 from mirelay.validator.audits import AuditDeclinedError, Auditor
 from tests.support.known_bugs import expect_failure
 from tests.support.validator import audits as shared_audits
@@ -94,3 +98,14 @@ async def test_old_undone_versions_get_their_directions_in_the_background(chain)
     assert await chain.score_delta(auditor, deltas[20]) == 0
     assert not await chain.recorder.retry_versions(chain.state.head.version, chain.metric)
     assert await chain.score_delta(auditor, deltas[5] + deltas[25]) == 0
+
+
+def test_prepared_signature_equals_the_computed_one(chain):
+    delta = chain.draw_delta()
+    columns = create_diagonal_factor(torch.logspace(-2, 2, len(delta)))
+    metric = Metric(chain.runner.manifest, {"weight": TensorMetric(columns=columns)})
+    signatures = SharedSignatures(len(delta), chain.create_generator)
+    expected = signatures.sign_delta(metric, delta, 6, "hash")
+    signatures.create_sketch(delta_history.DeltaHistory(len(delta), 1), metric, delta, 7)
+    assert signatures.sign_delta(None, None, 6, "hash") == expected
+    assert signatures.sign_delta(metric, -delta, 6 + 1024, "hash") != expected

@@ -1,6 +1,7 @@
 """`mirelay validator`: run one validator."""
 
 import os
+import sys
 from pathlib import Path
 
 import click
@@ -13,6 +14,10 @@ from mirelay.protocol.node_config import ValidatorConfig
 from mirelay.tasks.compute.imports import freeze_imports
 from mirelay.tasks.compute.thread_environment import create_thread_environment
 from mirelay.validator.metrics import serve_metrics
+
+# A gate or an audit waits this long for the GIL after each operator, while another thread runs
+# Python code. The default is 5 ms (journal/validator-pace.md).
+_SWITCH_INTERVAL_S = 0.0002
 
 
 @click.command()
@@ -29,5 +34,6 @@ def validator(config: Path, log_format: str) -> None:
     with freeze_imports():
         from mirelay.validator.process import run_validator
 
+    sys.setswitchinterval(_SWITCH_INTERVAL_S)
     with serve_metrics(settings) as observer:
         run_command(run_validator(settings, observer))

@@ -5,7 +5,7 @@ import math
 import sqlite3
 import threading
 import zlib
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -84,7 +84,11 @@ class DeltaHistory:
         self._database.close()
 
     def create_sketch(
-        self, metric: Metric, delta: FloatArray, powers: Sequence[float] = METRIC_POWERS
+        self,
+        metric: Metric,
+        delta: FloatArray,
+        powers: Sequence[float] = METRIC_POWERS,
+        on_product: Callable[[FloatArray], None] = lambda vector: None,
     ) -> Sketch:
         directions, signature = {}, b""
         for power in powers:
@@ -92,6 +96,7 @@ class DeltaHistory:
             projection = self.project_vector(vector).astype(np.float64)
             directions[power] = (projection / (np.linalg.norm(projection) or 1)).astype(np.float32)
             signature += self.create_signature(vector)
+            on_product(vector)
         return Sketch(directions, signature)
 
     def create_signature(self, vector: FloatArray) -> bytes:

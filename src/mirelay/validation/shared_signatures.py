@@ -7,11 +7,12 @@ import numpy as np
 from blake3 import blake3
 
 from mirelay.tasks.metric.metric import Metric
-from mirelay.validation.delta_history import METRIC_POWERS, DeltaHistory
+from mirelay.validation.delta_history import METRIC_POWERS, DeltaHistory, Sketch
 from mirelay.validation.signature_table import SignatureTable
 from mirelay.weights.model_weights import FloatArray
 
 _KEY_CHECK = bytes(4)  # Another secret dataset decrypts it to other bytes.
+_MAX_PREPARED_COUNT = 1024
 
 
 class SharedSignatures:
@@ -27,6 +28,18 @@ class SharedSignatures:
         self._projections = DeltaHistory(parameter_count, seed)
         self._key = create_generator("signature key").bytes(32)
         self._table = SignatureTable(parameter_count, len(METRIC_POWERS))
+        self._prepared: dict[int, tuple[int, list[bytes]]] = {}  # A ring buffer of versions.
+
+    def create_sketch(
+        self, history: DeltaHistory, metric: Metric, delta: FloatArray, version: int
+    ) -> Sketch:
+        """Return that of `history`. The audit of `version` then needs no products of its own."""
+        signatures, sign = list[bytes](), self._projections.create_signature
+        sketch = history.create_sketch(
+            metric, delta, on_product=lambda item: signatures.append(sign(item))
+        )
+        self._prepared[version % _MAX_PREPARED_COUNT] = version, signatures
+        return sketch
 
     def add_signature(self, version: int, weights_hash: str, text: str) -> bool:
         """Return False, and add nothing, if `text` is empty or of another secret dataset."""
@@ -42,12 +55,14 @@ class SharedSignatures:
 
         `weights_hash` is that of the delta's version, and selects the keystream.
         """
-        signatures = [
-            self._projections.create_signature(
+        version = parent_version + 1
+        prepared_version, signatures = self._prepared.get(version % _MAX_PREPARED_COUNT, (0, []))
+        if prepared_version != version:
+            products = (
                 metric.multiply_vector(delta, power).numpy() if power else delta
+                for power in METRIC_POWERS
             )
-            for power in METRIC_POWERS
-        ]
+            signatures = [*map(self._projections.create_signature, products)]
         data = self._apply_keystream(weights_hash, b"".join([_KEY_CHECK, *signatures]))
         cosine = self._table.estimate_max_cosine(signatures[0], parent_version)
         return base64.b64encode(data).decode(), cosine

@@ -67,6 +67,7 @@ class Auditor:
                 self._scorer.measure_turn, history, version, delta, limits.reference_norm
             )
         signatures = await self.fetch_signatures(worker, version, metric)
+        self._recorder.shared_signatures = signatures
         signature, cosine = await worker.run_function(
             signatures.sign_delta, metric, delta, version, turn.version_hash or ""
         )

@@ -18,6 +18,7 @@ from mirelay.tasks.metric.metric import Metric
 from mirelay.tasks.photos.cache import is_damage_error
 from mirelay.validation import signature_table
 from mirelay.validation.delta_history import METRIC_POWERS, DeltaHistory
+from mirelay.validation.shared_signatures import SharedSignatures
 from mirelay.validation.undone_copies import list_baseline_versions
 from mirelay.validator.lost_versions import LostVersions
 from mirelay.validator.pausing import PauseMode
@@ -58,6 +59,7 @@ class DeltaRecorder:
         self._history: DeltaHistory | None = None
         self._skipped_versions: set[int] = set()
         self.unsigned_versions: set[int] = set()  # Unread, and without a signature in the ledger.
+        self.shared_signatures: SharedSignatures | None = None  # Set by the first audit.
         self._history_with_trend: DeltaHistory | None = None
         self._pending_count = self._verified_version = 0
         self._index_lock, self._replay_lock = asyncio.Lock(), asyncio.Lock()
@@ -255,7 +257,10 @@ class DeltaRecorder:
         def add_delta() -> None:
             delta = child.parameters - parent.parameters
             with PauseMode(may_run) if may_run else nullcontext():
-                sketch = history.create_sketch(metric, delta)
+                if shared := self.shared_signatures:
+                    sketch = shared.create_sketch(history, metric, delta, version)
+                else:
+                    sketch = history.create_sketch(metric, delta)
             history.add_sketch(version, sketch)
 
         await asyncio.to_thread(add_delta)
