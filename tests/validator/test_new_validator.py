@@ -60,12 +60,14 @@ async def test_version_without_a_signature_is_not_paid_again_before_it_is_read(c
     assert await chain.score_delta(await chain.start_auditor(), deltas[3]) == 0
 
 
-async def test_audit_does_not_wait_for_a_long_replay(chain):
+async def test_no_job_waits_for_a_long_replay(chain):
     deltas = await audit_versions_and_lose_disk(chain, 20)
+    chain.revert_version(2)
     chain.recorder = recorder = chain.create_recorder()
     chain.get_weights = lambda *_: asyncio.Event().wait()
-    await recorder.index_versions(20, chain.metric)
+    await recorder.index_versions(21, chain.metric)
     assert recorder.is_replaying
+    assert await asyncio.wait_for(recorder.record_undone_versions(21, chain.metric), 60)
     auditor = Auditor(chain, recorder)
     assert await asyncio.wait_for(chain.score_delta(auditor, deltas[15]), 60) == 0
     assert await asyncio.wait_for(chain.score_delta(auditor, chain.draw_delta()), 60) > 0

@@ -109,7 +109,10 @@ class DeltaRecorder:
         await read_versions(parent_version, metric)
 
     async def record_undone_versions(self, last_version: int, metric: Metric) -> bool:
-        """Return whether any exists, and read the recent ones that `UndoneCopyTest` needs."""
+        """Return whether any exists, and read the recent ones that `UndoneCopyTest` needs.
+
+        During a long replay, the gate does without them.
+        """
         await self._index_versions(last_version, metric)
         with self.open_history(metric) as history:
             if not (undone := history.list_undone_versions()):
@@ -119,7 +122,7 @@ class DeltaRecorder:
             start = history.list_compared_versions(last_version).start
             unread = history.list_unread_versions(start, last_version)
             versions = [item for item in unread if item in compared]
-            if versions := self._exclude_skipped(versions):
+            if not self.is_replaying and (versions := self._exclude_skipped(versions)):
                 reader = self._create_reader("undone-weights", self._lost_versions)
                 await self._read_versions(history, metric, versions, reader, None)
         return True
