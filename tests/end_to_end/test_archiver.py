@@ -10,6 +10,9 @@ from mirelay.client.mirrors import get_blob_key
 from mirelay.operator.stores import archiver, publishing
 from mirelay.operator.stores.archiver import PolicyError, create_archiver, run_archiver
 from mirelay.operator.stores.object_store import ObjectStore
+from mirelay.protocol.commands import ArchiveVersions
+from mirelay.protocol.records import Archive, ArchivePolicy
+from mirelay.protocol.signing import SigningKey
 from tests.support.commands import run_mirelay_process
 from tests.support.end_to_end import archive as shared_archive
 from tests.support.end_to_end.archive import wait_for_files
@@ -140,6 +143,15 @@ async def test_new_policy_ends_the_old_service_and_moves_the_archive(
         for path in list_copies(tmp_path / "store", "v1"):
             shutil.rmtree(path)
         await network.check_weights(0)
+
+
+async def test_archiver_has_no_quota_of_ledger_writes(network):
+    key, urls = SigningKey.generate(), ("http://127.0.0.1/first", "http://127.0.0.1/second")
+    await network.operator.set_archive_policy(ArchivePolicy(urls, 1, key.public_key))
+    for _ in range(128):  # An account's quota would then admit one request a minute.
+        request = ArchiveVersions(Archive(urls[0], 2, urls[1]), 0)
+        await network.client.submit_request(key, request, timeout_s=30)
+    assert (await network.client.get_network()).archive.version_count == 2
 
 
 async def test_commands_set_and_clear_the_policy(network, tmp_path):

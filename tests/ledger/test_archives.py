@@ -3,6 +3,7 @@ import random
 import msgspec
 import pytest
 
+from mirelay.ledger import lineage
 from mirelay.ledger.lineage import CHECKPOINT_INTERVAL, get_base_version, is_checkpoint
 from mirelay.ledger.rules import archives
 from mirelay.protocol import commands, events
@@ -88,3 +89,11 @@ def test_restores_do_not_extend_the_distance_to_a_checkpoint():
         distances.append(0 if is_checkpoint(record) else distances[get_base_version(record)] + 1)
     assert max(distances) == CHECKPOINT_INTERVAL - 1
     assert distances.count(0) < 40
+
+
+@pytest.mark.parametrize(
+    ("snapshot_bytes", "expected"), [(1000, 128), (100_000_000, 512), (800_000_000, 1024)]
+)
+def test_checkpoints_are_spaced_by_bytes(driver, snapshot_bytes, expected):
+    parameters = msgspec.structs.replace(driver.state.parameters, max_upload_bytes=4_000_000)
+    assert lineage.compute_retention_interval(snapshot_bytes, parameters) == expected

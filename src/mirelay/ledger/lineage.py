@@ -6,7 +6,7 @@ journal/undo.md has the reasons for undoing a version by appending another.
 import math
 from collections.abc import Callable, Iterator
 
-from mirelay.protocol.network import Genesis
+from mirelay.protocol.network import Genesis, Parameters
 from mirelay.protocol.records import Version
 
 CHECKPOINT_INTERVAL = 128
@@ -17,8 +17,12 @@ _MAX_INTERVAL_FACTOR = 8  # It bounds the replay of an old version (journal/weig
 
 def get_retention_interval(genesis: Genesis) -> int:
     """Return the multiple of `CHECKPOINT_INTERVAL` at which replicas keep old checkpoints."""
-    max_bytes = _MAX_CHECKPOINT_TO_UPLOAD_RATIO * genesis.parameters.max_upload_bytes
-    factor = math.ceil(genesis.weights.size_bytes / max_bytes)
+    return compute_retention_interval(genesis.weights.size_bytes, genesis.parameters)
+
+
+def compute_retention_interval(snapshot_bytes: int, parameters: Parameters) -> int:
+    max_bytes = _MAX_CHECKPOINT_TO_UPLOAD_RATIO * parameters.max_upload_bytes
+    factor = math.ceil(snapshot_bytes / max_bytes)
     return CHECKPOINT_INTERVAL * min(factor, _MAX_INTERVAL_FACTOR)
 
 

@@ -1,6 +1,6 @@
 """The figures that `network init` reports. Importing this module does not import torch."""
 
-from mirelay.ledger.lineage import CHECKPOINT_INTERVAL
+from mirelay.ledger.lineage import compute_retention_interval
 from mirelay.protocol.api import SNAPSHOT_INTERVAL
 from mirelay.protocol.network import Parameters
 from mirelay.protocol.types import Message
@@ -55,9 +55,10 @@ def estimate_day(
     # accepted during the call and the turn.
     followed_count = parameters.call_count + parameters.pipeline_depth
     download_bytes = snapshot_bytes + (SNAPSHOT_INTERVAL // 2 + followed_count) * turn_bytes
+    retention_interval = compute_retention_interval(snapshot_bytes, parameters)
     return DailyEstimate(
         turn_count=turn_count,
-        disk_bytes=turn_count * (turn_bytes + snapshot_bytes // CHECKPOINT_INTERVAL),
+        disk_bytes=turn_count * (turn_bytes + snapshot_bytes // retention_interval),
         traffic_bytes=turn_count * (download_bytes + (node_count - 1) * turn_bytes),
         reward_credits=turn_count * parameters.max_reward,
         turn_bytes=turn_bytes,

@@ -171,6 +171,7 @@ class WriteApi:
             message.compute_id() in state.receipts
             or self._runtime.is_request_pending(message)
             or state.is_operator_or_validator(signer)
+            or (state.archive_policy is not None and signer == state.archive_policy.archiver_key)
             or isinstance(request, commands.SubmitTurn | commands.WithdrawTurn)
         )
         if is_exempt:
