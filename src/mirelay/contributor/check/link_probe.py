@@ -1,5 +1,6 @@
 """Measures both directions of the link, with public and random bytes only."""
 
+import contextlib
 import logging
 import math
 import os
@@ -57,6 +58,8 @@ async def _measure_direction(
     max_total_bytes: float = math.inf,
 ) -> None:
     """The chunks double, so a slow link ends early and round trips do not hide a fast one."""
+    with contextlib.suppress(RequestError, NetworkUnavailableError):
+        await transfer_chunk(1)  # A handshake would dominate the first sample.
     end_time = time.monotonic() + _MAX_DURATION_S
     end_bytes = meter.total_bytes + max_total_bytes
     for index in range(_MAX_CHUNK_COUNT):
