@@ -244,6 +244,18 @@ async def test_writes_return_to_a_leader_that_answers_again(
     assert (client._selector.unreachable_id is None) == has_recovered
 
 
+async def test_forwarding_ends_when_the_follower_has_become_the_leader(mock, client):
+    await client.submit_request(KEY, JoinQueue())
+    client.retry_policy.record_presence_reply(REPLY)
+    client._selector.start_forwarding(0, 1)
+    mock.leader_id = 1
+    await client.submit_request(KEY, JoinQueue())
+    await wait_until(lambda: asyncio.sleep(0, client._selector.unreachable_id is None))
+    await client.submit_request(KEY, JoinQueue())
+    request = mock.list_requests("/v1/requests")[-1]
+    assert (request.replica_id, api.UNREACHABLE_HEADER in request.headers) == (1, False)
+
+
 async def test_poll_that_its_copy_overtook_is_no_error(mock, client, monkeypatch):
     monkeypatch.setattr(poll_router, "HEDGE_DELAY_S", TIMEOUT_S)
     has_copy, is_refused = asyncio.Event(), asyncio.Event()

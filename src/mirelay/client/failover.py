@@ -8,6 +8,7 @@ measurements.
 """
 
 import asyncio
+import contextlib
 import functools
 import random
 import time
@@ -254,6 +255,8 @@ class CallExecution(Generic[T]):
         self._selector.record_success(replica_id, is_read=not self._call.needs_leader)
         if self._call.needs_leader:
             self._selector.record_leader(replica_id)
+            if self._policy.is_turn_traffic and self._selector.take_leader_query():
+                self._transport.connections.start_task(self._query_leader(replica_id))
         elif self._call.is_download:
             self._selector.last_download_id = replica_id
         elif not (self._failures or slower_ids):
@@ -262,6 +265,14 @@ class CallExecution(Generic[T]):
             if latency_s > _SLOW_READ_S and not self._call.min_index:
                 self._selector.nearest_id = None  # Its link may have become slow.
         return True
+
+    async def _query_leader(self, replica_id: int) -> None:
+        """A new leader answers like a forwarding follower, and forwarding prevents a channel."""
+        with contextlib.suppress(AttemptError, RequestError):
+            call, selector = REPLICA_STATUS_CALL, self._selector
+            status = await self._transport.send_attempt(call, replica_id, SILENCE_TIMEOUT_S)
+            if status.leader_id == replica_id == selector.leader_id:
+                selector.restore_route(replica_id)
 
     def _is_replica_outdated(self, code: ErrorCode) -> bool:
         """A current replica also answers `replica_behind`, when a long poll times out."""

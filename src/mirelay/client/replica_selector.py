@@ -9,6 +9,7 @@ from collections.abc import Collection, Mapping, Sequence
 
 AVOIDANCE_S = 5.0  # How long reads avoid a replica that failed.
 FORWARDING_S = 30.0  # How long writes go through a follower before the leader is tried again.
+_LEADER_QUERY_INTERVAL_S = 1.0
 NEAR_MARGIN_S = 0.025  # Reads rotate over the replicas whose latency is this close to the lowest.
 _RESAMPLING_FACTOR = 6
 _MIN_SAMPLE_COUNT = 2  # The first read includes the handshake.
@@ -29,7 +30,7 @@ class ReplicaSelector:
         self._min_latencies_s: dict[int, float] = {}
         self._sample_counts = Counter[int]()
         self._unreachable_id: int | None = None
-        self._forwarding_end_time = self._next_check_time = 0.0
+        self._forwarding_end_time = self._next_check_time = self._next_query_time = 0.0
 
     @property
     def unreachable_id(self) -> int | None:
@@ -64,6 +65,13 @@ class ReplicaSelector:
             return None
         self._next_check_time = time.monotonic() + FORWARDING_S
         return self.unreachable_id
+
+    def take_leader_query(self) -> bool:
+        """Return whether to ask if the bypassed replica still leads."""
+        if self.unreachable_id is None or time.monotonic() < self._next_query_time:
+            return False
+        self._next_query_time = time.monotonic() + _LEADER_QUERY_INTERVAL_S
+        return True
 
     def restore_route(self, leader_id: int) -> None:
         self.stop_forwarding()
