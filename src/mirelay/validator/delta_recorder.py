@@ -8,6 +8,7 @@ from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
 import numpy as np
+from torch.utils.dlpack import from_dlpack
 
 from mirelay.client.errors import InvalidResponseError
 from mirelay.client.network_client import NetworkClient
@@ -258,8 +259,9 @@ class DeltaRecorder:
         self._lost_versions.forget_versions(version - 1, version)
 
         def add_delta() -> None:
-            delta = child.parameters - parent.parameters
             with PauseMode(may_run) if may_run else nullcontext():
+                # Unlike NumPy, torch faults the result's pages in on all threads.
+                delta = (from_dlpack(child.parameters) - from_dlpack(parent.parameters)).numpy()
                 if shared := self.shared_signatures:
                     sketch = shared.create_sketch(history, metric, delta, version)
                 else:
