@@ -1,6 +1,7 @@
 """The first segment of a delta is encoded before the slot, and fits every later parent."""
 
 import dataclasses
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import pytest
@@ -13,6 +14,7 @@ from mirelay.contributor.work import fetch_terms
 from mirelay.tasks.training.recipe import create_recipe, encode_recipe
 from mirelay.validation.public_checks import interpolate_weights
 from mirelay.validation.public_limits import adapt_limits
+from mirelay.weights.manifest import Manifest
 from mirelay.weights.segment import create_child, get_turn_byte_budget, link_segments
 from tests.contributor.network import calibrate_once, run_network
 
@@ -67,6 +69,19 @@ async def test_result_starts_with_the_first_segment(network, trainer, byte_share
     assert 0.8 * expected_bytes < sum(map(len, result.segments)) <= expected_bytes
     trainer.discard_turn()
     assert trainer.first_segment is None
+
+
+async def test_early_upload_has_the_header_of_a_network_with_frozen_blobs(network, trainer):
+    """Only the manifest of such a network's weights has a `frozen_hash`, and not the task's."""
+    await start_split_turn(network, trainer)
+    assert trainer.encode_first_segment(trainer.get_trained_weights(), 1)
+    manifest = Manifest(trainer.runner.manifest.tensors, 2, "0" * 64)
+    trainer.base = hold_weights(0, dataclasses.replace(trainer.base.weights, manifest=manifest))
+    host = Mock(trainer=trainer, _upload_segments=AsyncMock())
+    turn = Mock(turn_id=TURN_ID, parent_hash=trainer.base.weights_hash)
+    await Contributor.upload_first_segment(host, turn)
+    trained = dataclasses.replace(trainer.get_trained_weights(), manifest=manifest)
+    assert host._sent_segments == trainer.encode_result(TURN_ID, trained, 1).segments[:1]
 
 
 async def test_two_segments_are_as_accurate_as_one(network, trainer):

@@ -236,7 +236,7 @@ class Contributor(Worker):
 
     async def upload_first_segment(self, turn: Turn) -> None:
         if (first := self.trainer.first_segment) is not None:
-            manifest = self.trainer.runner.manifest
+            manifest = self.trainer.base.weights.manifest
             segments = link_segments(manifest, turn.parent_hash, turn.turn_id, [first.content])
             await self._upload_segments(turn, segments, first.example_ids)
             self._sent_segments = segments
