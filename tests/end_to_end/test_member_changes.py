@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import re
 import shutil
 from unittest import mock
 
@@ -18,7 +19,8 @@ from mirelay.protocol.config_files import load_config
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.links import decode_link, encode_link
 from mirelay.protocol.network import Role
-from mirelay.protocol.node_config import ValidatorConfig
+from mirelay.protocol.node_config import ReplicaConfig, ValidatorConfig
+from mirelay.replica.disk.trust import locate_write_counter
 from mirelay.simulation.cluster.local import reserve_replicas
 from mirelay.validator.connection import create_validator_client
 from tests.support.end_to_end.members import (
@@ -236,6 +238,38 @@ async def test_disk_of_a_formerly_single_replica_starts_no_second_history(start_
         await network.pay_turn(holder)
         await network.check_weights(0)
         await network.audit_ledger()
+
+
+async def test_write_counter_moves_between_the_disk_and_memory(start_network):
+    network = await start_network(1)
+    cluster, disk_path = network.cluster, network.get_data_directory(0).write_counter_path
+    config_path = cluster.layout.get_config_path(Role.REPLICA, 0)
+    config_path.write_text(config_path.read_text().split("\n", 1)[1])  # `write_counter_file`.
+    memory_path = locate_write_counter(load_config(config_path, ReplicaConfig), is_single=False)
+
+    async def check_restart(is_on_disk):
+        async def list_counters():
+            return disk_path.exists(), memory_path is not None and memory_path.exists()
+
+        expected = is_on_disk, memory_path is not None and not is_on_disk
+        await wait_until(list_counters, lambda counters: counters == expected)
+        cluster.kill_node(Role.REPLICA, 0)
+        cluster.start_node(Role.REPLICA, 0)
+        await network.synchronize()
+        checks = re.findall(
+            r"is_disk_current=(\w+)", cluster.get_log_path(Role.REPLICA, 0).read_text()
+        )
+        assert checks[-1] == str(any(expected))
+
+    cluster.kill_node(Role.REPLICA, 0)
+    cluster.start_node(Role.REPLICA, 0)
+    await network.synchronize()
+    with reserve_replicas(1) as (address,):
+        await add_voter(cluster, address)
+        await wait_for_members(network)
+        await check_restart(is_on_disk=False)
+        await remove_replica(cluster, 1)
+        await check_restart(is_on_disk=True)
 
 
 async def wait_until_answer(network):

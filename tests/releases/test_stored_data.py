@@ -4,6 +4,7 @@ A failure here means that a change breaks users' networks. Change the code, neve
 """
 
 import json
+import lzma
 import shutil
 
 import msgspec
@@ -35,6 +36,8 @@ from tests.support.releases.stored_data import (
     start_stored_network,
 )
 
+ADMINISTRATION_PATH = ARCHIVE_PATHS[0].with_name("administration-6.jsonl.xz")
+
 
 @pytest.fixture(params=ARCHIVE_PATHS, ids=lambda path: path.name)
 def directory(request, tmp_path):
@@ -47,15 +50,28 @@ def test_ledgers_replay_to_their_stored_hashes(directory):
         assert verify_ledger(load_lines(path)).ledger_hash == list_entry_hashes(path)[-1]
 
 
+@pytest.fixture
+def administration_path(tmp_path):
+    (path := tmp_path / ADMINISTRATION_PATH.stem).write_bytes(
+        lzma.decompress(ADMINISTRATION_PATH.read_bytes())
+    )
+    return path
+
+
+def test_administration_ledger_replays_to_its_stored_hash(administration_path):
+    stored_hash = list_entry_hashes(administration_path)[-1]
+    assert verify_ledger(load_lines(administration_path)).ledger_hash == stored_hash
+
+
 @pytest.mark.slow
-def test_archives_have_every_command_event_and_outcome(tmp_path):
+def test_archives_have_every_command_event_and_outcome(tmp_path, administration_path):
     """A release that adds one of them adds an archive."""
     entries = [
         entry
         for path in ARCHIVE_PATHS
         for ledger_path in extract_archive(path, tmp_path / path.name).rglob("*.jsonl")
         for entry in load_entries(ledger_path)
-    ]
+    ] + load_entries(administration_path)
     items = [item for entry in entries for item in (*entry.commands, *entry.events)]
     applied_ids = {item.request_id for item in items if isinstance(item, events.RequestApplied)}
     stored = {
