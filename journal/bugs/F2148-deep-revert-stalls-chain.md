@@ -1,4 +1,4 @@
-# F2148: a revert of many versions stops the chain for about one replay (open)
+# F2148: a revert of many versions stops the chain for about one replay
 
 **Found by** an independent, model-run test of the core, at 922eb0e7.
 
@@ -8,8 +8,7 @@ A revert of 400 had a longest gap of 1 s.
 **Cause.** An audit needs the directions of the undone versions that are nearest to its delta, and those older than 512 versions must be computed
 again. Every validator does that at once, and the backlog of audits fills.
 
-**Why it is open.** Both fixes were rejected by reasoning, and not built. Computing the directions in the background would pay for sums of the
-reverted deltas until it has finished, which is the repeated payment that `test_old_deltas_are_not_paid_after_a_deep_revert` forbids. Keeping every
-direction costs 131 kB a version for ever.
+**Fix.** It stayed open for a while, because computing the directions in the background pays for sums of a few reverted deltas until that has finished, and keeping all costs 131 kB a version for ever.
+Validators now [accept the first cost](../validator-start.md). Signatures still find every near copy, and the sums of old directions every long trend.
 
-**Test.** `validator/test_audits.py::test_audit_after_a_deep_revert_replays_no_old_version`, expected to fail.
+**Test.** `validator/test_audits.py::test_audit_after_a_deep_revert_replays_no_old_version`, and `test_new_validator.py`.

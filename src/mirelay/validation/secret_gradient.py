@@ -22,7 +22,7 @@ GRADIENT_INTERVAL = 8
 MAX_GRADIENT_EXAMPLE_COUNT = 65_536
 
 _MIN_EXAMPLE_COUNT, _EXAMPLES_PER_VERSION = 1024, 64
-_INTERVAL_DIVISOR = 4  # With 2, audits measured a quarter less gain (journal/validator-pace.md).
+_INTERVAL_DIVISOR = 4  # With 2, audits measured 30% less gain (journal/validator-pace.md).
 _BIAS_PENALTY = 0.5  # Keeps the bias of a class without secret examples finite.
 _MAX_ITERATION_COUNT = 20
 _MAX_LOGIT_COUNT = 1 << 23
