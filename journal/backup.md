@@ -44,3 +44,38 @@ later transactions without an error. The write counter reveals it, but it was in
 and it was cleared on a mismatch. A single replica now keeps it in its data directory, and keeps it on a
 refusal. The price is two more fsyncs for each log write, and that a rollback of the whole directory,
 counter included, goes unnoticed.
+
+## A repeated backup
+
+At 100,000 versions, a backup without a new entry took 156 CPU s: it copied the log, decided every entry again to learn which blobs it needs, and hashed every file.
+
+| Option | Verdict |
+|---|---|
+| Read the replica's state snapshot | No. Its files change during a compaction, and a stopped or upgraded replica may have none. |
+| Store only the list of needed blobs | No. Which blobs an entry releases depends on the ledger's state. |
+| **The backup keeps a state snapshot of its own** | Chosen. It has the replica's format, so a restored replica starts from it. |
+
+A log's checksums are chained, so one comparison proves that the replica's log extends the backup's. The new rows are staged, verified, and appended in one transaction after the blobs. In every other case, the whole log is copied and compared as before.
+The state is only a cache: if it is damaged, from another release, or ahead of the log after an interruption, the log is replayed. A crash during the append leaves a journal, which the next run rolls back, so that one needs write access.
+
+Hashing everything in each run repaired decay, but is linear. A run now compares all sizes, and hashes a random 128 MB of the log and of the blobs. Comparing sizes and permissions is still linear in the backup's files.
+
+My first version decided the entries again, and had not finished after 325 CPU s. The pay rule was 70% of that. `create` and `restore` now apply the stored events, and `verify` still decides them.
+
+`ledger verify --resume` uses the same store. Skipping the old lines would break the promise that any altered entry fails, so it compares them with one stored hash.
+
+`python -m benchmarks.aged_network DIRECTORY 100000` wrote the ledger: 500,117 entries, 656 MB, and 1,059 unarchived blobs. The cores were shared. The column of 0.5.0 is from another ledger of that length, without an archive.
+
+| CPU s | 0.5.0 | Now |
+|---|---|---|
+| First backup | 255 | 68 |
+| Repeated, without a new entry, three runs | 156 | 2.0, 2.2, 2.0 |
+| The same with `--check-all` | | 3.7 |
+| Beside running replicas, with 1,000 new entries | | 1.6 |
+| Restore | | 15 |
+| From then until three replicas serve, wall-clock s | | 4 |
+| `ledger verify --resume`, first, which peaked at 1.3 GB | 213, without the option | 521 |
+| `ledger verify --resume`, with 1,000 new entries | | 3.6 |
+
+The first verification is slower than in 0.5.0. I did not run it without the option on this ledger, but in the backup's replay, the new pay rule alone took about 3 ms for each version.
+The 1,000 new entries were the operator's, which are cheaper than a turn's. `ledger export` still downloads everything, in 22 CPU s.

@@ -51,7 +51,7 @@ Only the last option was built. The others' costs are arithmetic, for 25M traine
 The average is a function of the ledger and the blobs, so a replica's file is only a cache, and needs no consensus. A client asks for the list, takes the newest one in its lineage, and replays
 the rest. Any starting point gives the same bits, so the replica never builds one on request, and the route needs no quota. The file's hash comes from a replica, which is trusted not to lie.
 
-- An update takes 14 ms at 25M parameters on one core. The replica decodes each delta a second time for it, which building snapshots and averages in one pass would save.
+- An update takes 14 ms at 25M parameters on one core. The replica at first decoded each delta a second time for it. [One pass](archive-policy.md#each-version-is-decoded-once) now writes the average and the checkpoint.
 - The checkpoint with index i stays while it is less than twice its lowest set bit behind the newest. That keeps about log2 of them, and a revert replays about twice its depth at most.
 - An inverse of the k-th of n versions is added with the weight `1 - P(k - 1) / P(n)`, where `P(n) = n (n + 1) (n + 2) (n + 3)`. That is the weight that the turn had. The position k needs the lineage's
   gaps, so a stored average lists its ranges of versions. Version numbers would not do: after a revert from 1,000 to 10, new versions would hardly move the average.
@@ -59,4 +59,4 @@ the rest. Any starting point gives the same bits, so the replica never builds on
 
 ## Open
 
-A replica with an empty disk rebuilds the averages from version 0, in the background. A state transfer should copy the newest from a peer, and a backup should contain it.
+A replica with an empty disk at first rebuilt the averages from version 0. It now downloads a peer's newest, and a backup contains them.

@@ -10,7 +10,7 @@ versions fill their disks by 108 GB a day.
 | Question | Chosen | Rejected, by reasoning |
 |---|---|---|
 | How clients read | Plain HTTP, with the paths of a replica's routes, so that any cache works | An S3 library in every client and credentials on every replica, for public files |
-| Who writes | An anonymous client, which cannot obtain a private blob | The leader: one more filter to get right, a secret on every replica, and a handover at each election |
+| Who writes | An anonymous client, which cannot obtain a private blob. The [archiver](archive-policy.md) is one. | The leader: one more filter to get right, a secret on every replica, and a handover at each election |
 | Library | obstore: one wheel of 5.6 MB, asynchronous, typed, with multipart uploads and directories | boto3 is synchronous, and has no directory backend. |
 | Key of full weights | Version and hash | The version alone: a restored ledger reuses numbers, and a cache would serve the old file for ever. |
 | Where the list is | In the ledger | In the invite, which cannot change; in each replica's file, which can differ |

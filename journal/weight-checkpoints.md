@@ -10,6 +10,8 @@ a small model, and in proportion for later ones.
 At 200M parameters, full weights are 800 MB, a turn is 56 MB, and applying one takes 0.11 to 0.31 s on
 four threads. A version every 45 s gives 108 GB a day. These rows are computed from those figures.
 
+Replicas have since [thinned the old checkpoints](archive-policy.md#checkpoints-by-bytes) of models with smaller turns.
+
 | Interval | Extra disk | Longest replay |
 |---|---|---|
 | 16, as for newcomers' snapshots | 89% | 5 s |
