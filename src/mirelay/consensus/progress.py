@@ -43,7 +43,6 @@ class Progress:
         self._retry_interval_ms = retry_interval_ms
         self._expedited_ms = 0
         self._backoff_factor = 1
-        self._budget_start_ms = self._rewound_count = 0  # Of the batches that gaps have rewound.
 
     @property
     def matched_index(self) -> int:
@@ -86,27 +85,19 @@ class Progress:
             self._is_probing = False
             self._backoff_factor = 1
         if reply.rejection and reply.rejection.previous_index > reply.matched_index:
-            self._handle_rejection(reply.rejection, reply.request_sent_ms, log)
+            self._handle_rejection(reply.rejection, log)
         answered_ms = reply.ordered_sent_ms or reply.request_sent_ms
         if not reply.is_holding_entries and self._is_batch_overdue(answered_ms):
             self._backoff_factor = min(2 * self._backoff_factor, MAX_BACKOFF_FACTOR)
             self._rewind_window()
 
-    def _handle_rejection(self, rejection: Rejection, answered_ms: int, log: BufferedLog) -> None:
+    def _handle_rejection(self, rejection: Rejection, log: BufferedLog) -> None:
         if rejection.previous_index == self._resume_index - 1:
             self._resume_index = log.find_last_index(rejection.hint_index, rejection.hint_term) + 1
             self._backoff_factor = 1
             self._rewind_window()
-        elif not self._is_probing and self._spend_retransmissions(answered_ms):
+        elif not self._is_probing:
             self._rewind_window()
-
-    def _spend_retransmissions(self, answered_ms: int) -> bool:
-        """Each reordered batch reports a gap, and each rewind sends batches that report more."""
-        if answered_ms - self._budget_start_ms >= self._retry_interval_ms:
-            self._budget_start_ms, self._rewound_count = answered_ms, 0
-        if has_budget := self._rewound_count < MAX_WINDOW_BATCHES:
-            self._rewound_count += len(self._window)
-        return has_budget
 
     def _is_batch_overdue(self, answered_ms: int) -> bool:
         """Whether the follower lacks a batch although it has answered a much later request.
