@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from mirelay.client.network_client import NetworkClient
+from mirelay.ledger.rules.pay_formula import has_measurable_gain
 from mirelay.protocol import events
 from mirelay.protocol.entries import LedgerEntry
 from mirelay.protocol.events import Event
@@ -61,6 +62,7 @@ class RunProgress:
     max_audit_backlog: int = 0
     max_challenge_backlog: int = 0
     is_paused: bool = False
+    has_gain: bool = True  # Otherwise the ledger assigns no turn.
     ticket_times_s: dict[str, float] = field(default_factory=dict)  # Of each account's first.
     open_ids: set[int] = field(default_factory=set)
     pending_ids: set[int] = field(default_factory=set)  # The members of the pipeline.
@@ -105,6 +107,7 @@ class RunProgress:
             case events.TurnAudited():
                 self.turns[event.turn_id].audited_s = now_s
                 self._unaudited_ids.discard(event.turn_id)
+                self.has_gain = not (cohort := event.audit.cohort) or has_measurable_gain(cohort)
             case events.TurnClosed():
                 turn = self.turns[event.turn_id]
                 turn.settlement, turn.decided_s = event, turn.decided_s or now_s

@@ -23,6 +23,7 @@ from mirelay.simulation.scenario import Scenario
 
 _WATCHDOG_INTERVAL_S = 0.25
 _MAX_START_S = 120  # From a scripted account's release to its ticket.
+_NO_GAIN_MESSAGE = "The network paused at version {}, because its validators measure no gain."
 
 
 class RunStalledError(TimeoutError):
@@ -83,6 +84,9 @@ class Relay:
             is_over = progress.accepted_count >= turn_count or (
                 self._must_end_early() and progress.is_paused
             )
+            if not (progress.has_gain or progress.open_ids):
+                self._printer.print_line(_NO_GAIN_MESSAGE.format(progress.head_version))
+                break
             if is_over and not progress.open_ids and not self._is_injecting():
                 break
             await self._limit_versions()
