@@ -89,5 +89,5 @@ def report_version_rates(schedule):
         interval = (phase.start_time, phase.end_time)
         first, last = np.interp(interval, times, range(len(times)))
         rate = 60 * (last - first) / (phase.end_time - phase.start_time)
-        gap_s = np.diff(np.clip(times, *interval)).max()
+        gap_s = np.diff([phase.start_time, *np.clip(times, *interval)]).max()
         click.echo(f"{phase.name}: {rate:.1f} versions a minute, longest gap {gap_s:.1f} s")

@@ -82,7 +82,8 @@ def test_promise_check_records_a_paid_turn(tmp_path):
 @cover_benchmarks("serving")
 def test_serving(tmp_path):
     command, directory = ("-m", "benchmarks.serving"), tmp_path / "network"
-    run_python(*command, "create-network", directory, "127.0.0.1", f"--port={SERVING_PORT}")
+    options = f"--port={SERVING_PORT}", "--row-count=256"
+    run_python(*command, "create-network", directory, "127.0.0.1", *options)
     run_python(*command, "register-accounts", directory, "--ticket-count=810")
     schedule = (directory, time.time() + 30, "downloads:5:4")
     roles = [
