@@ -51,7 +51,15 @@ selects the replica.
 - The test that searches the client's plaintext for private data saw no upload any more, because WebSocket clients mask their frames. It now unmasks them.
 - A refused early request paused for a second, during which the member waited for nothing. It now starts the ordinary download at once.
 
-## Open
+[Slow devices](slow-devices.md) later filled the idle round trips.
 
-A device whose poll is late, as during the import of torch on a busy machine, can switch to a route through a follower. That lasts up to 30 s, and has no channel.
-In short runs that began on overloaded cores, that affected 3 of 32 to 10 of 22 large uploads, each up to 1.2 s slower.
+## Returning from a follower
+
+A device whose poll is late, as during the import of torch on a busy machine, can switch to a route through a follower, which has no channel. A near follower wins that race by its handshake alone.
+The route lasted 30 s. In short runs that began on overloaded cores, that affected 3 of 32 to 10 of 22 large uploads, each up to 1.2 s slower.
+
+The device now sends an outdated poll to the leader twice, beside its next one, and returns if the second is answered within 0.5 s. A read would also pass a link that drops writes.
+It does so once in 30 s, so that a lossy link cannot make the route flap. Only tests cover this.
+
+After a leader's death, clients also kept naming it as unreachable, and so opened no channel to its successor. They now ask the answering replica, once a second, whether it leads.
+In one run each of `benchmarks.faults_at_rate` with `leader:kill`, the mean gap in the fault's second half was 0.44 s instead of 0.51. Without a fault it was 0.34 and 0.39, so that shows no clear gain.

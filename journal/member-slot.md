@@ -5,6 +5,7 @@
 Between a new head's delta and its own upload, a member of 0.5.0 computed for [2.4 s at full size](full-size-at-0.5.0.md), on four throttled and shared cores. The limit is about 0.15 s.
 
 **Decision: only what depends on the head runs in the slot. On three cores, that takes 0.41 s instead of 1.01, or four times the roofline.**
+[Two segments](two-segments.md) later replaced the split of the last batch, and moved the rest beside the upload.
 
     python benchmarks/slot.py facebook/dinov2-large PHOTOS CACHE_DIRECTORY
 

@@ -1,6 +1,6 @@
 """Divides a delta into two segments, of which only the second depends on the parent.
 
-The first is uploaded while the member computes the second (journal/member-slot.md).
+The first is uploaded while the member computes the second (journal/two-segments.md).
 """
 
 from typing import NamedTuple

@@ -169,7 +169,7 @@ class TrainingSession:
         """Complete the training of a `PreconditionedOptimizer`, except for one small last step.
 
         That step adds the gradient of the last examples to the parameters `trailing_names`. Each
-        later `run_step` replaces it, and changes no other parameter (journal/member-slot.md).
+        later `run_step` replaces it, and changes no other parameter (journal/two-segments.md).
         """
         count, last_count = self._count_batch_examples(), _LAST_EXAMPLE_COUNT
         if any(isinstance(item, _BatchNorm) and item.training for item in self._model.modules()):
