@@ -68,6 +68,7 @@ The other four needed 0.2 to 0.4 s. So that figure mostly measures a pipeline wi
 
 - **Freezing the leading tensors for the last step** would shorten its backward pass, but tasks read `requires_grad` to cache converted weights. `backward(inputs=...)` fails under reentrant checkpointing. The pass stays whole, and its other gradients are discarded.
 - **The first segment bypassed `Contributor.get_trained_weights` at first,** so a subclass changed only the second. A test of diverging rates found it.
+- **With frozen blobs, each first segment was uploaded twice.** Its early header had the hash of the task's manifest, and the final one that of the weights' manifest. The result was correct, and the tests and the benchmark above have no frozen blobs, so only the first full-size run showed it.
 
 ## What stands in the way
 
