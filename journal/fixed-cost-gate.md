@@ -4,7 +4,7 @@
 
 On a chain of 737 turns, the gate of 0.5.0 refused a quarter of the honest turns after turn 500, and `group_harm` caused 57 of its 62 refusals. At 25M trained parameters it took 2.9 s on average, and up to 12 s, because a doubtful result evaluated more examples or trained a turn.
 
-[The manual](../docs/validation.md) has the new rule. This file has its measurements. **Each cell is one chain, or the mean of two for the small tasks,** and a difference below about 0.3% of the loss is noise.
+[The manual](../docs/validation.md) has the new rule, whose use of the slope [changed later](late-honest-turns.md). This file has its measurements. **Each cell is one chain, or the mean of two for the small tasks,** and a difference below about 0.3% of the loss is noise.
 
 ## Results
 
@@ -21,7 +21,8 @@ The mix rotates `flipped-labels`, `sign-flip`, `small-sign-flip`, `filtered-nois
 
 - Both turns at 25% were in the seventh block, where one is 1.1% of the honest turns. The goal is 1%.
 - Every accepted honest turn of the two chains with the mix was challenged, and none forfeited. Those runs capped the harms at their median. Two earlier ones capped them at the 80% quantile, and had no forfeit either. The rule now has 70%.
-- The relabelled class's recall was 47% against 53%, but that is one test photo. No test protects one class (F1232).
+- The relabelled class's recall was 47% against 53%, but that is one test photo. No test protects one class (F1232), and none was added: `flipped-class` in every tenth turn supplies about five times as many
+  wrong labels of its class as the whole chain has true ones. Its [slope](late-honest-turns.md) is as negative as an honest turn's, so only the class's 20 secret examples could tell, which is what `group_harm` tried.
 - With the bound on squares (below), the mix cost 0.8%, and `diluted-ascent` alone 0.3%.
 - With seed 1 and that bound, none of 296 honest turns on CIFAR-10 was refused or scaled below a half, and none of 135 on chat. No chain of speech was run.
 
@@ -85,4 +86,6 @@ On 5 contended threads, gradients and limits took 1.7 times as much. Two validat
 
 - **F2176.** After 8 refusals on an unusually good version, the gate scaled an erased output layer into its bound, and the loss rose up to 228 times. A stalled gate now refuses what exceeds its bound, which is twice the harm of a whole honest turn.
   A cheater can still fit a delta to that bound herself. With 1,000 steps at 0.3 bits, one multiplied the loss by 156.
+  **An honest turn multiplies it by 209 there,** through the codec's error, and by about 10 at 2.25 bits, at which the test had wrongly encoded it. A bound that refuses the cheater would stop that chain, so it stays.
+  With 1,024 secret examples, no reference turn is that long, and the gate does refuse the honest turn (F2160). Preconditioned recipes have neither case.
 - **F2232.** A challenge now uses the limits of the turn's assignment, so a smaller secret dataset cannot lower its limit. But an honest turn can harm examples of another distribution. A turn that is open during a rotation can therefore be undone, but never forfeits.

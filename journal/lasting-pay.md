@@ -92,6 +92,7 @@ In a simulation of the formula, honest levels were 35 or 20 over the root of the
 | 30% at level -2 | 1,496 to 2,566 | **381 to 691** |
 
 Such cheaters do cancel the measured gain. A tiny harmful delta counts only by its size. A higher lower bound on levels would bias the mean of noise upward, and a converged network would never stop.
+Subtracting that bias gains little (F2252). With a lower bound of -1, a cheater would cancel 2.3 honest levels instead of 2.9, by arithmetic, and the stop would depend on the exact deviation of noise. So the rule stays: to first order, such a chain does not learn.
 
 The tests' classifier, with 1,024 secret examples, stopped at turn 375 with AdamW and at 342 with whitened Muon. Its test loss had fallen from 0.9 to about 0.014 and 0.024. By turn 600 it would have reached 0.010 and 0.014, so a stop shows only that the secret examples cannot measure the rest.
 
@@ -99,6 +100,7 @@ The tests' classifier, with 1,024 secret examples, stopped at turn 375 with Adam
 
 - **Inputs with real statistics earn the price.** From turn 400 on (seed 2, the fixed limit of 0.5), Gaussian activations with the real covariance earned 0.35 to 0.56 of honest pay. With only each value's real mean and deviation they earned up to 0.9 in one block. A few photos would supply those.
   On the tests' classifier, whose inputs are nearly Gaussian, `generated-inputs` earns honest pay.
+  No limit on the evidence separates them: their product of 0.67 of the honest one lies where honest turns start to lose pay.
 - **Small tasks have noisy evidence.** With whitened Muon, that classifier paid a fifth of the mean to only 84% in its worst block, and padded copies earned a quarter of honest pay late.
 - **Under `epsilon`,** noise has the evidence of honest turns. On that classifier it earned nothing until the baseline approached 0.
 - **The price ignores the number of examples.** A quarter of a collection earns about half. The rank of a delta would show that number, but the codec's noise and Muon's equal singular values obscure it. It was not tried.

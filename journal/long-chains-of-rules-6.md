@@ -46,7 +46,7 @@ The [recipe](fixed-rate.md), the [gate](fixed-cost-gate.md), the [pay](lasting-p
 
 `filtered-noise`, `obfuscated-averaging` and `small-sign-flip` earned 0 in every block of chat, and `flipped-labels` up to 0.36.
 **Refusals on chat grow with the chain.** In these two chains and those at depth 4, 18 of the 19 were scales of 25%. Which test set them was not recorded. The slope is the suspect, because a collection of one service can be uphill
-for the mixture, and a language model has no class biases to calibrate that away. This must be settled before a chain of 5,000 turns of text.
+for the mixture, and a language model has no class biases to calibrate that away. [It was the slope](late-honest-turns.md), and these offline chains also had a lower cap than a network.
 
 ## On real processes
 

@@ -36,7 +36,7 @@ SCALE_PERCENTS = (100, 75, 50, 25)
 MAX_REFUSAL_COUNT = 8
 
 # In standard errors of a reference turn. The slope is the first-order rise in loss at the export.
-# Honest slopes approach a mean of 0, and vary by up to 1.5 (journal/late-honest-turns.md).
+# Honest slopes approach a mean of 0, and vary by up to 2 (journal/late-honest-turns.md).
 _HALVED_SLOPE, _MAX_SLOPE, _MAX_MEAN = 0.5, 5.0, 2.25
 _MAX_ERROR_EXAMPLE_COUNT = 4096  # A larger gradient would resolve the harm of honest skew.
 _REFERENCE_HARM_FACTOR = 2.0
