@@ -70,3 +70,25 @@ def test_rate_follows_the_handoff_unless_turns_would_span_more_versions_than_the
     assert gap_range_ms[0] <= statistics.fmean(gaps_ms) <= gap_range_ms[1]
     turn_ms = statistics.fmean(turn.accepted_ms - turn.assigned_ms for turn in turns)
     assert turn_ms <= statistics.fmean(training_range_ms) + 5 * 1400
+
+
+@pytest.mark.slow
+def test_members_that_are_accepted_after_a_short_slot_do_not_count_as_failures():
+    """Stallers shorten the slots. Counting every miss once filled all 80 memberships."""
+    workload = Workload(
+        {"newcomer": 64},
+        gate_ms=400,
+        turn_ms=20_000,
+        tick_ms=100,
+        step_ms=200,
+        encode_ms=100,
+        snapshot_mbit=100,
+        delta_mbit=16,
+        training_range_ms=(4000, 8000),
+        parameters={"pipeline_depth": 10, "slot_ms": 2000},
+        newcomer_shares={"honest": 1, "staller": 1},
+    )
+    model = RelayModel(workload, seed=0)
+    model.run_until(150_000)
+    assert model.state.head.version >= 45
+    assert len(model.state.pending_turns) <= 32

@@ -16,14 +16,15 @@ _SAMPLE_COUNT, _MIN_SAMPLE_COUNT = 32, 8
 # Beside those in training: the member in the slot, and a queue. A longer queue would only make the
 # members' work staler.
 _READY_COUNT = 3
+_MAX_TURNS_PER_VERSION = 3  # Beyond it, only idle time makes further room.
 
 
 class _Departure(NamedTuple):
-    """A member was accepted, or failed."""
+    """A member's turn ended, or it missed its slot. It can then still be accepted."""
 
+    turn_id: int
     training_ms: int  # For how long it was a member, and not ready.
     busy_ms: int  # Since the previous departure, without the time in which nobody was ready.
-    is_accepted: bool
 
 
 class Admission:
@@ -87,13 +88,18 @@ class Admission:
                 busy_ms = time_ms - self._departure_ms - idle_ms
                 self._departure_ms, self._departure_idle_ms = time_ms, self._slots.idle_ms
                 training_ms = training_times_ms.pop(turn.turn_id)
-                self._record_departure(_Departure(training_ms, busy_ms, turn.version is not None))
+                self._record_departure(_Departure(turn.turn_id, training_ms, busy_ms))
 
     def _record_departure(self, departure: _Departure) -> None:
-        departures = self._departures
+        departures, turns = self._departures, self._state.turns
         departures.append(departure)
-        accepted_ms = [max(item.training_ms, 1) for item in departures if item.is_accepted]
-        turns_per_version = (len(departures) + 2) / (len(accepted_ms) + 2)  # Two are the prior.
+        accepted_ms = [
+            max(item.training_ms, 1) for item in departures if turns[item.turn_id].version
+        ]
+        # The prior is two accepted turns.
+        turns_per_version = min(
+            (len(departures) + 2) / (len(accepted_ms) + 2), _MAX_TURNS_PER_VERSION
+        )
         self._turn_ms = None
         training_count = turns_per_version * self._state.parameters.pipeline_depth
         if len(accepted_ms) >= _MIN_SAMPLE_COUNT:
