@@ -37,6 +37,8 @@ That link is one queue for all traffic, which a commit crosses four times. A sou
 At 100 Mbit/s the download takes 73 s, of which the bytes need 71. Nothing is compressed. On loopback, the pacer holds the source's event loop at 55% of a core.
 The installation inserts every row through SQLite's write-ahead log. Renaming a ready database would save most of it, but only for an empty disk, with a second code path.
 
+With 900 unarchived deltas of 290 kB, 260 MB in all, one run took 7.1 s on loopback. At 100 Mbit/s it took 24.9 s, of which the bytes need 22.2, and the median commit rose from 15.3 to 19.2 ms.
+
 ## Resending
 
 A follower accepted a batch only up to the first entry whose blob it lacked, and rejected the batches behind it. The leader then rewound, and sent its whole window again.

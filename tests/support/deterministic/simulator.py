@@ -53,6 +53,8 @@ MUTANT_SCHEDULES = {
     "end_slots_immediately": "hostile_members",
     "forget_reverted_inverses": "frequent_undos",
 }
+# With the mixed faults, this mutant nearly always stops the ledger before it loses a copy.
+MUTANT_FAULTS = {"report_lost_blobs_as_released": "old_blobs"}
 # Tried first, only for speed. `python -m tests.deterministic.first_seeds` rewrites the file.
 FIRST_SEEDS_PATH = Path(__file__).parents[2] / "deterministic/first_seeds.json"
 FIRST_SEEDS = json.loads(FIRST_SEEDS_PATH.read_bytes())
@@ -60,7 +62,9 @@ FIRST_SEEDS = json.loads(FIRST_SEEDS_PATH.read_bytes())
 
 def find_detecting_seed(mutant):
     needs_snapshots = MUTANTS[mutant] in SNAPSHOT_MUTANTS
-    fault_name = "planned_stop" if MUTANTS[mutant] in HANDOVER_MUTANTS else None
+    fault_name = (
+        "planned_stop" if MUTANTS[mutant] in HANDOVER_MUTANTS else MUTANT_FAULTS.get(mutant)
+    )
     for seed in sorted(range(1000), key=lambda seed: seed != FIRST_SEEDS.get(mutant)):
         result = run_seed(
             seed,
