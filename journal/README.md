@@ -15,6 +15,10 @@ list the open ones. [Fault schedules](fault-schedules.md) describes what the sim
 
 - [Rules 6](rules-6.md): retiring rules 4 and 5, and the live upgrade.
 - [Consensus](consensus.md): why Raft is written here, and how old or empty disks recover.
+- [Changing members](changing-members.md): learners, and old disks that know an earlier set of replicas.
+- [State transfer](state-transfer.md): an empty replica at 100,000 versions, the resending, and how a transfer can hide an old disk.
+- [The archive policy](archive-policy.md): bounded disks without the operator's key, and who builds snapshots.
+- [Crowds at rate](crowds-at-rate.md) and [starved replicas](starved-replicas.md): overload that slows the chain without elections.
 - [Blobs and commits](blobs-and-commits.md): a replica appends an entry only after it has the entry's blobs.
 - [Blob storage](blob-storage.md): durable writes, corruption, and reads during a snapshot's rebuild.
 - [The state machine](ledger-state-machine.md): commands, events, request ids and bonds.
@@ -42,6 +46,10 @@ list the open ones. [Fault schedules](fault-schedules.md) describes what the sim
 ## Turns and handoffs
 
 - [Release 0.5.0 at full size](full-size-at-0.5.0.md): where its time went, by phase and by block.
+- [Release 0.6.0 at full size](full-size-at-0.6.0.md): three runs on separate machines, and where the time goes.
+- [Uploading while the last step runs](two-segments.md): two segments, their accuracy, and the price of fewer bytes.
+- [Slow devices and newcomers](slow-devices.md): catching up, the share of turns, and what `check` requires.
+- [A measured pace](measured-pace.md) and [slow machines](slow-machines.md): slots, admission, late gates and handovers.
 - [The member's slot](member-slot.md): what moved out of it, what each change gained, and what remains.
 - [The handoff's transport](handoff-transport.md): the serial steps beside their limits, and what each change gained.
 - [Channels](channels.md): one WebSocket with the same handlers, and who sends a delta.
@@ -71,6 +79,9 @@ list the open ones. [Fault schedules](fault-schedules.md) describes what the sim
 ## Checks and pay
 
 - [A gate of fixed cost](fixed-cost-gate.md): scaling instead of refusing, and each test's ablation.
+- [Late honest turns](late-honest-turns.md): why the slope only halves a delta, new seeds, and a converged model.
+- [Validators that keep the pace](validator-pace.md): the gradient's schedule, spinning BLAS threads, and overload.
+- [A validator's start](validator-start.md): signatures in place of a replay of the chain.
 - [Scaled versions](scaled-versions.md): the same bits on every machine.
 - [Pay that lasts](lasting-pay.md): a price for evidence of real examples, forgeries of it, and when assignment stops.
 - [Evidence without a forfeit](evidence-without-forfeit.md): what an upheld trigger costs, and whom.
@@ -107,6 +118,7 @@ list the open ones. [Fault schedules](fault-schedules.md) describes what the sim
 ## Tasks
 
 - [A fixed rate](fixed-rate.md): the optimizer and the rate on long chains of photos, chat and speech.
+- [The metric's rank](metric-rank.md): what else was tried for chat and photos.
 - [The export's average](export-average.md): what it gains, and who keeps it.
 - [The bias refit](bias-refit.md): shrinking the offsets of rare classes.
 - [Readers that fail closed](fail-closed-readers.md): unknown fields, annotations, messenger exports and damaged audio.
