@@ -18,7 +18,7 @@ The policy is a ledger entry with two URLs, the number of kept versions and the 
 All earlier conditions of that command still hold. The key is as sensitive as the stores' credentials, since it can claim a copy that does not exist.
 
 The service stores no progress. It uploads a segment to the first store when it is accepted, but reads both copies back only just before it records them: a check at upload time would trust the store for as long as the version is kept.
-It asks for each file's size instead of listing a store, so its memory does not grow. Its scrub starts at a random version, and runs without pauses while it repairs.
+It asks for each file's size instead of listing a store, so its memory does not grow. Its scrub starts at a random version, and after its start or a repair compares the sizes of all other files without pauses.
 After a file is missing in both stores, it archives nothing more, because such stores should not receive further only copies.
 
 ## Each version is decoded once
@@ -56,8 +56,23 @@ The archive's boundary moves in the same steps, so its base checkpoint already e
 - The archive keeps every 128th. Thinning it would save a fifth of its bytes, but a read of an archived version would download four times as many deltas, and released archives would differ from new ones.
 - Spacing by the deltas' real sizes was rejected: a checkpoint would no longer follow from its own record.
 
+## A long chain
+
+The scripted authors of `benchmarks.endurance` relayed 10,000 versions of 1,024 parameters over three replicas, with `--keep 512` and two directory stores, in one run. The table has the peaks of one replica in the last 1,000 versions.
+
+| Version | Fault | Unarchived versions | Blobs, checkpoints, snapshots and averages, MB | State, MB | Archiver's memory, MB |
+|---|---|---|---|---|---|
+| 2,000 | | 651 | 3.7 | 9 | 97 |
+| 4,000 | The archiver was killed | 652 | 3.8 | 16 | 97 |
+| 5,000 | A store was unreachable for 485 versions | 1,045 | 5.1 | 11 | 99 |
+| 7,000 | The first store was erased | 660 | 3.8 | 16 | 100 |
+| 10,000 | | 655 | 3.9 | 22 | 101 |
+
+Only the averages grow, with the logarithm of the chain. The ledger's state is an index of the log, and grows with it by about 2 kB a version.
+
 ## Faults on the way
 
+- In that run, the erased store still lacked 2,100 of its 6,000 blobs at the end. The scrub paused again at the first intact version, which had been archived after the erasure. It now finishes a whole pass, which only a short test has confirmed.
 - The service sometimes ignored its cancellation, and a test hung. `asyncio.wait_for` of Python 3.11 returns the result of an operation that ends at the same moment. `asyncio.timeout` does not.
 - The first long run archived on time up to version 5,000, and then once a minute: the archiver's key had an account's quota of ledger writes. It is now exempt, like the operator's.
 - The collector deleted for at most 0.1 s in every 10 s, which limits the rate of versions. It now continues in slices of 0.01 s.

@@ -7,12 +7,14 @@ from contextlib import asynccontextmanager, suppress
 import pytest
 
 from mirelay.client.mirrors import get_blob_key
+from mirelay.operator.configuration.layout import SIGNING_KEY_FILE
 from mirelay.operator.stores import archiver, publishing
 from mirelay.operator.stores.archiver import PolicyError, create_archiver, run_archiver
 from mirelay.operator.stores.object_store import ObjectStore
 from mirelay.protocol.commands import ArchiveVersions
 from mirelay.protocol.records import Archive, ArchivePolicy
 from mirelay.protocol.signing import SigningKey
+from mirelay.storage.keys import load_key
 from tests.support.commands import run_mirelay_process
 from tests.support.end_to_end import archive as shared_archive
 from tests.support.end_to_end.archive import wait_for_files
@@ -123,6 +125,25 @@ async def test_erased_store_is_repaired_and_a_lost_file_ends_archiving(
         copies[0][1].write_bytes(content)
         await wait_for_files(network, 0, (6, 7), checkpoints=(6,))
     await network.check_weights(0)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_start_or_repair_finds_every_deleted_file_without_a_pause(
+    network, locations, tmp_path, is_restarted
+):
+    await create_archiver(network.operator, locations, 1, tmp_path / "archiver")
+    key = load_key(tmp_path / "archiver" / SIGNING_KEY_FILE)
+    service = archiver.Archiver(network.client, key, tuple(map(ObjectStore, locations.values())))
+    while not await service.extend_archive():
+        pass
+    paths = [list_segment_copies(network, tmp_path / "store", number)[1] for number in (1, 3)]
+    for path in paths:
+        path.unlink()
+    if not is_restarted:  # The intact version 0 then comes between versions 3 and 1.
+        service._scrub_position, service._urgent_wrap_count = 3, 0
+    while not await service.scrub_next_version():
+        pass
+    assert all(path.exists() for path in paths)
 
 
 async def test_new_policy_ends_the_old_service_and_moves_the_archive(

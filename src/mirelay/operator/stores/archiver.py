@@ -105,7 +105,9 @@ class Archiver:
         self._stores = stores
         self._is_loss_accepted = is_loss_accepted
         self._create_copier = partial(ArchiveCopier, client, dict.fromkeys(stores))
-        self._scrub_position = random.getrandbits(62)  # So that restarts skip no version for good.
+        self._scrub_position = 0
+        # It starts with a pass, because an earlier process may have ended during a repair.
+        self._urgent_wrap_count, self._is_last_repaired = 1, False
         self._lost_versions: set[int] = set()
         self._archived_count = 0  # At the policy's URLs.
 
@@ -143,16 +145,26 @@ class Archiver:
         return 0.0
 
     async def scrub_next_version(self) -> float:
-        """Hash one archived version in both stores. After a repair, the next follows at once."""
+        """Check one archived version in both stores.
+
+        After a repair, a whole pass follows without pauses, and compares only sizes.
+        """
         if not (count := self._archived_count):
             return _POLL_INTERVAL_S
-        self._scrub_position %= count
+        if self._scrub_position >= count:
+            # A random start, so that frequent restarts leave no version unhashed for good.
+            self._scrub_position = random.randrange(count) if self._urgent_wrap_count == 1 else 0
+            self._urgent_wrap_count = max(self._urgent_wrap_count - 1, 0)
         (version,) = await self._client.get_versions(self._scrub_position, 1)
-        await (copier := self._create_copier(count)).copy_version(version)
+        is_hashed = self._is_last_repaired or not self._urgent_wrap_count
+        await (copier := self._create_copier(count)).copy_version(version, is_hashed=is_hashed)
         self._scrub_position += 1
+        self._is_last_repaired = copier.uploaded_count > 0
         if problems := copier.lost_keys + copier.read_errors:
             _logger.error("No store has an intact copy of %s.", ", ".join(problems))
             self._lost_versions.add(version.version)
-        if copier.uploaded_count:
+        if self._is_last_repaired:
+            self._urgent_wrap_count = 2  # Between two wraps, the position visits every version.
+        if self._urgent_wrap_count:
             return 0.0
         return min(archiving.CHECK_PERIOD_DAYS * archiving.DAY_S / count, _MAX_SCRUB_INTERVAL_S)
