@@ -72,7 +72,7 @@ Only the averages grow, with the logarithm of the chain. The ledger's state is a
 
 ## Faults on the way
 
-- In that run, the erased store still lacked 2,100 of its 6,000 blobs at the end. The scrub paused again at the first intact version, which had been archived after the erasure. It now finishes a whole pass, which only a short test has confirmed.
+- In that run, the erased store still lacked 2,100 of its 6,000 blobs at the end. The scrub paused again at the first intact version, which had been archived after the erasure. It now finishes a whole pass, and starts with one. Restarted on the same stores, it copied the 2,104 blobs within 30 s. The promise check of that run did not complete.
 - The service sometimes ignored its cancellation, and a test hung. `asyncio.wait_for` of Python 3.11 returns the result of an operation that ends at the same moment. `asyncio.timeout` does not.
 - The first long run archived on time up to version 5,000, and then once a minute: the archiver's key had an account's quota of ledger writes. It is now exempt, like the operator's.
 - The collector deleted for at most 0.1 s in every 10 s, which limits the rate of versions. It now continues in slices of 0.01 s.
