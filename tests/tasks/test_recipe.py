@@ -141,6 +141,18 @@ def test_fitting_keeps_the_operators_settings(network):
     assert (recipe.learning_rate, recipe.label_counts) == (0.123, ())
 
 
+def test_large_model_gets_the_lower_metric_rank_unless_the_operator_sets_one(network, monkeypatch):
+    runner, dataset, _, _ = network
+
+    def fit_rank(**fields):
+        return fit_recipe(runner, dataset, {"optimizer": "natural", **fields}, seed=0).metric.rank
+
+    assert fit_rank() == 192
+    limit = runner.manifest.parameter_count - 1
+    monkeypatch.setattr("mirelay.tasks.training.recipe_fitting._MAX_HIGH_RANK_PARAMETERS", limit)
+    assert (fit_rank(), fit_rank(metric={"rank": 100})) == (64, 100)
+
+
 def test_fitting_names_unusable_training_data(network):
     runner, dataset = network[0], ClusterDataset(16)
     with pytest.raises(TaskError, match="training_data has 8 examples"):

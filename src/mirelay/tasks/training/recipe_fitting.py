@@ -9,6 +9,7 @@ import numpy as np
 import torch
 from msgspec.structs import replace
 
+from mirelay.tasks.metric.settings import DEFAULT_METRIC_SETTINGS
 from mirelay.tasks.task import AugmentingTask, Dataset, Indices, TaskError
 from mirelay.tasks.training.label_shift import count_labels
 from mirelay.tasks.training.recipe import RecipeSettings, collect_settings, create_recipe
@@ -27,6 +28,8 @@ _PRETRAINED_RATE_SHARE = 0.5
 _AUGMENTATION_TRIAL_STEP_COUNT = 32
 # Natural photos have under 0.1, and aligned product photos over 0.4 (journal/untuned-dataset.md).
 _MAX_AUGMENTED_LOSS_INCREASE = 0.25
+# Above it, the metric's products limit the validators' rate (journal/metric-rank.md).
+_MAX_HIGH_RANK_PARAMETERS = 10_000_000
 
 _logger = logging.getLogger(__name__)
 
@@ -43,6 +46,8 @@ def fit_recipe(
     task, is_pretrained = runner.task, pretrained_weights is not None
     recipe = create_recipe(task, overrides, is_pretrained=is_pretrained)
     fields = collect_settings(task, overrides, is_pretrained)
+    if "metric" not in overrides and runner.manifest.parameter_count > _MAX_HIGH_RANK_PARAMETERS:
+        recipe = replace(recipe, metric=DEFAULT_METRIC_SETTINGS)
     needs_counts = "label_counts" not in overrides
     needs_rate = "learning_rate" not in fields and recipe.optimizer != "task"
     needs_augmentation = "uses_strong_augmentation" not in fields
