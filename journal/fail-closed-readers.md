@@ -42,7 +42,7 @@ A recording of 3 s was damaged at 100 random positions (seed 100). The table cou
 | FLAC | 0, 0 | 0, 0 | 100, 0 |
 | Ogg Opus | 0, 0 | 53, 0 | 100, 0 |
 
-A stream without a duration that ends between two frames is a valid file. Zeros inside PCM look like the pause of an edited recording. Only the limit of 30 letters a second can catch those.
+A stream without a duration that ends between two frames is a valid file. A fifth is 0.6 s of zeros, which is below [the later rule's](#rules-for-the-remaining-misreads) 0.75 s. Only the limit of 30 letters a second can catch those.
 
 **Failed.** FFmpeg's flag for a corrupt packet refused complete streamed WAV files, and detected no further cut. Comparing an ADTS frame with its declared size gained nothing, because the accepted cuts were inside the header.
 
@@ -55,6 +55,22 @@ The table's column for zeros is for a steady signal.
 Its 645 cases of its own found further triggers in the first version: media named by a value (`url: cat.jpg`), verdicts nested in `metadata`, any word before `_at` or `_count`, a `title` that the prompt refers to,
 messages in reverse order, repeated JSON keys, interrupted replies in ChatGPT's export, WhatsApp's times in further locales, note lines in transcripts, and hum. Those are now skipped.
 A third, unseen batch then still had 29 misreads among 110 cases, against 103 in 0.5.0, and 6 refusals among 68 ordinary ones. Its kinds were fixed too. [A fourth batch](independent-reader-and-payout-test.md#a-fourth-batch) had 17 misreads among 90, and led to structural rules. Those for transcripts remain lists, so a further batch will find more (F2251).
+
+## Rules for the remaining misreads
+
+| Rule | Gain | Cost |
+|---|---|---|
+| The rule for a zeroed end applies to every run of zeros | 64 of 100 sentences with 1 s zeroed are skipped, against 0 | 0 of 100 pairs of sentences joined by 1 s of zeros |
+| A recording of over 1 s with steady power is no speech, at any level or pitch | 100 of 100 tones and 96 of 100 loud noises, against 0 | 0 of 100 sentences each: clean, slow, and in white noise at 10 dB and at 0 dB |
+| A reply is no serialized list of strings or Python dictionary, unless a prompt names such a format | The fourth batch's last misread in `chat` | Such replies after a prompt that only implies the format. JSON objects stay, because extraction tasks use them. |
+| After a header of short names, every comma delimits | Tables with a space after each comma | No further documentation file |
+| Recurring labels with a time mark an export, for any number of senders and share of lines | Large groups and long messages in unknown layouts | No further documentation file or conversation |
+
+The sentences are from eSpeak NG (seed 102); no human speech was tested. The texts are 1,977 documentation files and 2,482 conversations of Schema-Guided Dialogue. The four earlier batches lose no ordinary case.
+**Failed.** The last rule first used the general pattern of a time, which matches `v10.12`, and skipped 22 more documentation files. It now needs a colon.
+
+**Open, because a clean file has the same structure.** `source: "Good morning"` is like a dataset's name, a group's chat without times is like a play, and a short run of zeros is like a synthesizer's pause.
+A wrong transcript, a spoken-looking note or a wrong sample rate needs a speech model in the reader.
 
 ## Templates
 

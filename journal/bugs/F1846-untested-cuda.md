@@ -4,6 +4,6 @@
 
 **Symptom.** None was observed. No test has trained on a GPU.
 
-**Open.** A script of small networks on one device has run only with `cpu`. Three attempts to obtain a machine with a GPU failed.
+**Open.** A script of small networks on one device has run only with `cpu`. Four attempts to obtain a machine with a GPU failed, because none could be started. On the CPU, its ViT network accepted 4 of 4 turns with 0.6.0.
 
 **Test.** None. `benchmarks.accelerator` is the check for a machine that has one.

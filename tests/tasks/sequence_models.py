@@ -164,8 +164,9 @@ def write_records(path, *records):
 
 
 def write_tone(path, frequency=440, rate=16_000, seconds=0.25, amplitudes=(0.5,)):
-    """`amplitudes` has a value for each channel."""
-    tone = np.sin(2 * np.pi * frequency * np.arange(int(rate * seconds)) / rate)
+    """`amplitudes` has a value for each channel. Like speech, the power varies after one second."""
+    times = np.arange(int(rate * seconds)) / rate
+    tone = np.sin(2 * np.pi * frequency * times) * np.where(abs(times - 1.1) < 0.05, 1.6, 1)
     path.parent.mkdir(parents=True, exist_ok=True)
     with wave.open(str(path), "wb") as file:
         file.setparams((len(amplitudes), 2, rate, 0, "NONE", ""))

@@ -69,6 +69,13 @@ def test_alternating_senders_are_recognized_in_any_layout(layout):
     assert is_messenger_export("\n".join([create_export(layout)] * 2), b"a.txt")
 
 
+@pytest.mark.parametrize(("names", "line_count"), [("ABCDEFGH", 1), ("BC", 9)])
+@pytest.mark.parametrize("layout", ["**{}x** _09:10_\n", "{}x [U01] @ 12/03/2024 09:10:05 Z:\n"])
+def test_timed_senders_are_recognized_in_any_group_and_length(layout, names, line_count):
+    text = "".join(layout.format(name) + "It rained.\n" * line_count for name in names * 3)
+    assert is_messenger_export(text, b"a.txt")
+
+
 @pytest.mark.parametrize(
     "text",
     [
@@ -78,6 +85,7 @@ def test_alternating_senders_are_recognized_in_any_layout(layout):
         "1.2.3 - 2024-03-12\nFixed: a crash\n1.2.4 - 2024-03-13\nFixed: a leak\n" * 2,
         "User: Hi\nAssistant: It is 10:00.\n" * 4,
         '{\n"name": "Ann",\n"age": 3\n},\n' * 8,
+        "Added: v10.12\nIt reads.\nIt waits.\nRemoved: v12.10\nIt writes.\nIt ends.\n" * 4,
         "Q: Why?\nA: It rains.\n" * 8,
         "".join(
             f"March {day}, 2024 9:15 PM\nIt rained all day, so we read.\n" for day in range(1, 9)

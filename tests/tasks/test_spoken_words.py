@@ -16,7 +16,9 @@ from tests.support.tasks.speech import import_speech, task  # noqa: F401
 from tests.tasks.sequence_models import read_examples, write_records, write_tone
 
 RATE = 48_000
-TONE = 0.4 * np.sin(np.arange(3 * RATE) / 20) + np.random.default_rng(0).normal(0, 0.02, 3 * RATE)
+NOISE = np.random.default_rng(0).normal(0, 0.02, 3 * RATE)
+STEADY_TONE = 0.4 * np.sin(np.arange(3 * RATE) / 20) + NOISE
+TONE = STEADY_TONE * np.where(np.arange(3 * RATE) < RATE / 2, 1, 0.5)
 FADING_TONE = TONE * np.linspace(2, -2, len(TONE)).clip(0)
 
 
@@ -148,13 +150,16 @@ def test_common_layout_is_used(task, tmp_path, name, text):  # noqa: F811
         ([TONE, -0.99 * TONE], "cancel"),
         ([TONE, np.where(np.arange(len(TONE)) < RATE, -TONE, TONE)], "cancel"),
         (TONE / 1000, "silent"),
-        (TONE / 100, "steady noise"),
+        (STEADY_TONE[:RATE] / 100, "steady noise"),
+        (STEADY_TONE, "a tone"),
+        (10 * NOISE, "steady noise"),
         (0.1 * np.sin(np.arange(RATE) * 2 * np.pi * 50 / RATE), "hum"),
         (np.full(RATE, 0.3), "silent"),
         (np.arange(RATE) == RATE - 999, "silent"),
         (TONE * 32768, "full scale"),
         (np.where(np.arange(len(TONE)) < RATE, np.nan, TONE), "invalid"),
-        (TONE * (np.arange(len(TONE)) < RATE), "end is missing"),
+        (TONE * (np.arange(len(TONE)) < RATE), "zeros replace"),
+        (TONE * (np.arange(len(TONE)) // RATE != 1), "zeros replace"),
     ],
 )
 def test_inaudible_conversion_is_refused(tmp_path, channels, reason):
@@ -167,7 +172,12 @@ def test_inaudible_conversion_is_refused(tmp_path, channels, reason):
 
 @pytest.mark.parametrize(
     "channels",
-    [[TONE, 0 * TONE], FADING_TONE, FADING_TONE / 100, TONE * (np.arange(len(TONE)) < 2.7 * RATE)],
+    [
+        *([TONE, 0 * TONE], FADING_TONE, FADING_TONE / 100),
+        TONE * (np.arange(len(TONE)) < 2.7 * RATE),
+        np.concatenate([np.zeros(RATE), TONE[: 2 * RATE]]),
+        np.concatenate([FADING_TONE[RATE:], TONE[:RATE]]),
+    ],
 )
 def test_quiet_or_padded_recording_is_decoded(tmp_path, channels):
     assert len(decode_audio(write_recording(tmp_path / "a.wav", channels))) == 48_000
@@ -233,8 +243,8 @@ def test_truncated_recording_still_excludes_its_copy(task, tmp_path):  # noqa: F
         assert read_examples(task, tmp_path) == ([], {"a.wav": SkipReason.REVIEWED})
 
 
-@expect_failure("F2250: zeros inside PCM look like the pause of an edited recording")
-def test_recording_with_a_zeroed_middle_is_listed(task, tmp_path):  # noqa: F811
-    path = write_recording(tmp_path / "a.wav", TONE * (np.arange(len(TONE)) // RATE != 1))
+@expect_failure("F2250: a short run of zeros looks like the pause of a synthesizer")
+def test_recording_with_a_short_run_of_zeros_is_listed(task, tmp_path):  # noqa: F811
+    path = write_recording(tmp_path / "a.wav", TONE * (2 * np.arange(len(TONE)) // RATE != 2))
     path.with_suffix(".txt").write_text("Ja")
     assert read_examples(task, tmp_path)[0] == []

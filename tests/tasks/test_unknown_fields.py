@@ -83,6 +83,11 @@ def create_chatgpt_export(**reply_fields):
         (PAIR | {"source": "Der Zug ist voll."}, "'source'"),
         (PAIR | {"prompt": "A passage. Q: Hi A: Yes"}, "'prompt'"),
         (PAIR | {"answer": ["Yes ", "Yeah"]}, "several texts"),
+        (PAIR | {"answer": "['Yes', 'Yeah']"}, "serialized"),
+        (PAIR | {"answer": "['Yes' 'Yeah']"}, "serialized"),
+        (PAIR | {"answer": '["Yes"]'}, "serialized"),
+        (PAIR | {"answer": "{'text': ['Yes'], 'start': [3]}"}, "serialized"),
+        (PAIR | {"question": "[{'role': 'user', 'content': 'Hi'}]"}, "in HTML or JSON"),
         (create_conversation([{"text": "A"}, {"text": "B"}], "Yes"), "several texts"),
         (create_conversation("Hi", [{"type": "thinking", "text": "Hm"}]), "'type'"),
         (create_conversation("Hi", [{"text": "No", "train": False}]), "only in part"),
@@ -173,6 +178,7 @@ def test_skipped_record_still_excludes_its_copy(task, tmp_path, record):  # noqa
         ("a.txt", b"{\\rtf1 Hi}", "RTF"),
         ("a.txt", b"Frage;Antwort\n" + b"Hi;Ja\n" * 5, "CSV or TSV"),
         ("a.txt", b"pregunta,respuesta\n" + b'Hola,"Si, claro,\nbien"\n' * 5, "CSV or TSV"),
+        ("a.txt", b"pregunta, respuesta\n" + b'Hola, Si.\nY, "Si, claro"\n' * 3, "CSV or TSV"),
         ("a.txt", b"Datos\n\n" + b"Hola\tSi\n" * 5, "CSV or TSV"),
         ("a.txt", b"- role: user\n  content: Hi\n" * 4, "messenger"),
         ("a.txt", b"<!DOCTYPE html>Hi", "HTML"),
@@ -193,15 +199,26 @@ def test_repeated_key_is_listed(task, tmp_path):  # noqa: F811
     assert (texts, "repeated" in reasons["a.jsonl:1"]) == ([("<s>Ja", "Ja")], True)
 
 
-@pytest.mark.parametrize("line", ["Oh river, run,", "We left;", "\tWe left.", "| a | b |"])
+@pytest.mark.parametrize(
+    "line", ["Oh river, run,", "We left;", "We ran, then slept.", "\tWe left.", "| a | b |"]
+)
 def test_punctuated_lines_are_no_table(task, tmp_path, line):  # noqa: F811
     (tmp_path / "a.txt").write_text(f"{line}\n" * 6)
     assert read_examples(task, tmp_path)[1] == {}
 
 
-@expect_failure("F2251: a list that was saved as a string looks like a reply that is a list")
-def test_alternative_replies_in_one_string_are_listed(task, tmp_path):  # noqa: F811
-    path = write_records(tmp_path / "a.jsonl", PAIR | {"answer": "['Yes', 'Yeah']"})
+@pytest.mark.parametrize(
+    ("prompt", "reply"), [("As JSON", '["A", "B"]'), ("Ann is 3", '{"age": 3}'), ("Hi", "[1] Yes")]
+)
+def test_structured_reply_is_used(task, tmp_path, prompt, reply):  # noqa: F811
+    path = write_records(tmp_path / "a.jsonl", create_conversation(prompt, reply))
+    assert [target for _, target in read_examples(task, path)[0]] == [f"{reply}<end>"]
+
+
+@expect_failure("F2251: a short input in `source` looks like the name of a dataset")
+def test_short_input_under_a_harmless_name_is_listed(task, tmp_path):  # noqa: F811
+    record = {"question": "In French?", "source": "Good morning", "answer": "Bonjour"}
+    path = write_records(tmp_path / "a.jsonl", record)
     assert read_examples(task, path)[0] == []
 
 

@@ -67,9 +67,10 @@ _MAX_BRANCH_COUNT = 16  # An opening with more different next exchanges is a sav
 _TABLE_HEADER = re.compile(r"(?:[\w \"':.-]{0,40}[,;\t|]){1,64}[\w \"'.-]{0,40}")
 _REPLY_COLUMNS = {*REPLY_KEYS, *MESSAGES_KEYS, "assistant", "chosen", "content", "message", "text"}
 _MAX_PREAMBLE_LINE_COUNT = 4
-_QUOTED_CELL = re.compile(r'(?<![^,;\t|\n])"(?:[^"]|"")*+"(?![^,;\t|\r\n])')
+_QUOTED_CELL = re.compile(r'(?<![^,;\t|\n]) ?"(?:[^"]|"")*+"(?![^,;\t|\r\n])')
 # In prose, a space follows a comma, and a tab indents.
 _DELIMITERS = [re.compile(item) for item in (r",\S", r";.", r"(?<=\S)\t", r"(?<=\S)\|\w")]
+_SPACED_HEADER = re.compile(r"\w+(?: \w+)?(?:, +\w+(?: \w+)?)+")  # Then every comma delimits.
 _MIN_TABLE_ROW_SHARE, _TABLE_SAMPLE_LENGTH = 0.8, 1 << 16
 _FORMATTED_CONVERSATION = re.compile(
     r"(?:<s>|<bos>)?(?:<[|\uff5c]|<start_of_turn>|\[INST\])|(?:.*\n){0,3}?(?:### |<)?"
@@ -332,7 +333,9 @@ def _is_table(text: str) -> bool:
     """Return whether most rows have equally many cells, or a header names a column of replies."""
     lines = text[:_JSON_START_BYTES].lower().strip().split("\n")[:_MAX_PREAMBLE_LINE_COUNT]
     rows = list(filter(str.strip, _QUOTED_CELL.sub("x", text[:_TABLE_SAMPLE_LENGTH]).splitlines()))
-    for delimiter in _DELIMITERS if len(rows) > _MAX_PREAMBLE_LINE_COUNT else ():
+    has_header = any(_SPACED_HEADER.fullmatch(line.replace('"', "")) for line in lines)
+    delimiters = _DELIMITERS + [re.compile(",")] * has_header
+    for delimiter in delimiters if len(rows) > _MAX_PREAMBLE_LINE_COUNT else ():
         ((count, row_count),) = Counter(len(delimiter.findall(row)) for row in rows).most_common(1)
         if count and row_count >= _MIN_TABLE_ROW_SHARE * len(rows):
             return True

@@ -44,10 +44,14 @@ _TIME_KEYS = ("timestamp", "time", "date", "created_at", "createdat", "create_ti
 _MEDIA_PLACEHOLDER = re.compile(
     r"^<(video|audio)>|<(video|audio)>$|<\|?(\w+_)?(image|vision)([ _]\w+|\d*)\|?>"
     r"|<(img|audio|video)>\S+</|^!\[.*?\]\("
-    r'|^<div class="markdown|^<functioncall>|^\[\{"(role|type|from)": ?"(user|system|text|human)"'
+    r'|^<div class="markdown|^<functioncall>'
+    r"""|^\[\{["'](role|type|from)["']: ?["'](user|system|text|human)["']"""
 )
 # Any model's special token, a citation of a missing source, or a prompt's separator.
 _TEMPLATE_REMNANT = re.compile(r"<\|\w+\|>|\S</s>$|\u3010[\d:]+\u2020|\ue200|\n\n###$")
+# A list of strings in JSON, Python or NumPy, or Python's `str` of a dictionary.
+_SERIALIZED_VALUE = re.compile(r"""\[\s*["'].*["']\s*\]|\[?\{'\w+': .*[}\]]""", re.DOTALL)
+_FORMAT_REQUEST = re.compile(r"json|\blist|array|python|\bdict|[\[{]")
 _MISSING_VALUE = re.compile(r"nan|<no ?input>")
 _FIELD_REFERENCE = re.compile(
     r"\b(?:the|this|these|given|following|provided) "
@@ -93,6 +97,12 @@ def parse_record(record: Any) -> tuple[dict[str, Any], list[Message] | None]:
     if any(_MISSING_VALUE.fullmatch(str(fields.get(key))) for key in _TEXT_KEYS):
         raise UnusableError("has 'nan' or '<noinput>' for a missing value; remove it")
     prompts = " ".join(item.content for item in messages or () if item.role != "assistant").lower()
+    replies = (item.content for item in messages or () if item.is_target)
+    if any(map(_SERIALIZED_VALUE.fullmatch, replies)) and not _FORMAT_REQUEST.search(prompts):
+        raise UnusableError(
+            "its reply is a serialized list or dictionary, which can be several alternatives; "
+            "keep one, or request JSON or a list in the prompt"
+        )
     for name in _FIELD_REFERENCE.findall(prompts):
         if str(get_first_value(fields, name, f"{name}_id") or "").lower() not in prompts:
             raise UnusableError(f"its prompt may refer to its field {name!r}")

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from mirelay.tasks.pretrained.extras import import_extra
 from mirelay.tasks.sequences.examples import UnusableError
 from mirelay.tasks.speech.levels import (
-    has_zero_filled_end,
+    has_zero_filled_part,
     measure_channel_power,
     require_audible_samples,
 )
@@ -86,14 +86,14 @@ def _decode_samples(
         if is_truncated(file, format_name, missing_s) or (
             is_strict
             and (
-                packets.has_partial_packet
-                or has_incomplete_structure(file, format_name, missing_s)
-                or (format_name in ("wav", "aiff") and has_zero_filled_end(samples))
+                packets.has_partial_packet or has_incomplete_structure(file, format_name, missing_s)
             )
         ):
             raise UnusableError("its end is missing, as after an interrupted copy")
     if is_checked and is_strict:
         require_audible_samples(samples, np.concatenate(powers))
+        if format_name in ("wav", "aiff") and has_zero_filled_part(samples):
+            raise UnusableError("zeros replace a part of it, as after an interrupted copy")
     return samples[:max_count]
 
 

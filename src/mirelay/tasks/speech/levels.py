@@ -14,6 +14,7 @@ _CANCELLATION_WINDOW_COUNT, _MIN_KEPT_POWER, _MAX_CANCELLED_SHARE = 25, 0.25, 0.
 _MIN_ZERO_FILL_LENGTH, _FINAL_LENGTH, _MAX_FINAL_POWER = 12_000, 48, 0.005
 # A steady sound below -40 dBFS is the noise floor, and one below about 130 Hz is mains hum.
 _MAX_STEADY_RATIO, _MAX_NOISE_LEVEL, _MAX_HUM_SLOPE = 2, 0.01, 0.05
+_MAX_SYLLABLE_LENGTH = 16_000  # The power of longer speech is never steady.
 
 
 def measure_channel_power(channels: NDArray[np.float32]) -> NDArray[np.float32]:
@@ -38,19 +39,19 @@ def require_audible_samples(samples: NDArray[np.float32], powers: NDArray[np.flo
     if np.count_nonzero(actual > _MIN_LEVEL**2) < _MIN_AUDIBLE_COUNT:
         raise UnusableError("has no audio, or is almost silent")
     if actual.max() < _MAX_STEADY_RATIO * np.median(actual) and (
-        actual.max() < _MAX_NOISE_LEVEL**2
+        len(samples) > _MAX_SYLLABLE_LENGTH
+        or actual.max() < _MAX_NOISE_LEVEL**2
         or np.diff(samples).std() < _MAX_HUM_SLOPE * samples.std()
     ):
-        raise UnusableError("has only steady noise or hum")
+        raise UnusableError("has only steady noise, hum or a tone")
 
 
-def has_zero_filled_end(samples: NDArray[np.float32]) -> bool:
+def has_zero_filled_part(samples: NDArray[np.float32]) -> bool:
     """Speech fades before a silence. An interrupted copy to a preallocated file does not."""
-    if not 0 < len(sound := np.trim_zeros(samples, "b")) <= len(samples) - _MIN_ZERO_FILL_LENGTH:
-        return False
-    return bool(
-        sound[-_FINAL_LENGTH:].var() > _MAX_FINAL_POWER * _split_windows(sound).var(1).max()
-    )
+    runs = np.flatnonzero(np.diff(samples == 0, prepend=False, append=False)).reshape(-1, 2)
+    starts = runs[runs[:, 1] - runs[:, 0] >= _MIN_ZERO_FILL_LENGTH, 0]
+    max_power = _MAX_FINAL_POWER * _split_windows(samples).var(1).max()
+    return any(samples[:start][-_FINAL_LENGTH:].var() > max_power for start in starts if start)
 
 
 def _split_windows(values: NDArray[np.float32]) -> NDArray[np.float32]:

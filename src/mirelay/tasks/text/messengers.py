@@ -39,6 +39,7 @@ _HEADERS = [
     re.compile(item.replace("{}", f"(?P<dated>{_DATED})|{_TIME}"), re.I) for item in _LAYOUTS
 ]
 _CLOCK = re.compile(r"\d(?:[:.]| ?h ?)\d\d")
+_COLON_CLOCK = re.compile(r"(?<!\d)\d\d?:[0-5]\d(?!\d)")  # `_CLOCK` also matches versions.
 # LINE's and Telegram's desktop programs, sigtop and Threema. Two senders have most such lines.
 _BARE_HEADER = re.compile(
     r"^(?:\d\d:\d\d ([^\W\d]+) |> ([^:\n]{1,40}):\r?$|Type: (incoming|outgoing)\r?$"
@@ -79,25 +80,30 @@ def is_messenger_export(text: str, path: bytes, prompts: str | None = None) -> b
     is_bare = not is_timetable and bare_count >= max(4, bare_senders.total() * 0.6)
     senders = [item for item in _WHATSAPP_HEADER.findall(text) if not _LOG_LEVEL.search(item)]
     is_found = is_bare or len(senders) > 1 or _has_timed_headers(text)
-    is_found = is_found or _has_few_senders(text if prompts is None else prompts)
+    is_found = is_found or _has_alternating_senders(text if prompts is None else prompts)
     get_format_scope().has_skipped_text |= is_found
     return is_found
 
 
-def _has_few_senders(text: str) -> bool:
-    """Return whether most lines belong to a few alternating labels, in any layout."""
+def _has_alternating_senders(text: str) -> bool:
+    """Return whether labels alternate that have a time, or are few and have most lines."""
+    timed_senders = []
     sample, senders, line_counts, line_count = text[:_SAMPLE_LENGTH], [], Counter[str](), 0
     if sum(map(sample.count, ":>\uff1a")) < _MIN_MESSAGE_COUNT:
         return False
     for line in map(_normalize_line, sample.split("\n")):
-        has_clock = bool(_CLOCK.search(line))
+        has_clock, is_timed = bool(_CLOCK.search(line)), bool(_COLON_CLOCK.search(line))
         line = _STAMP.sub("", line) if has_clock else line
         line_count += any(map(str.isalpha, line))
         match = _LABEL.match(line)
         sender, message = match.groups() if match else (line * has_clock, "")
         if not (_NO_SENDER.fullmatch(sender) or _LOG_LEVEL.search(sender)):
             senders.append(sender)
+            timed_senders += [sender] * (is_timed and not _LOG_OR_PROSE.search(sender))
             line_counts[sender] += 1 if message else 2  # Otherwise the next line has the message.
+    turn_counts = Counter(sender for sender, _ in itertools.groupby(timed_senders))
+    if sum(count for count in turn_counts.values() if count > 1) >= _MIN_MESSAGE_COUNT:
+        return True
     counts = dict(line_counts.most_common(_MAX_SENDER_COUNT))
     turns = [sender for sender, _ in itertools.groupby(senders) if sender in counts]
     return len(turns) >= max(_MIN_MESSAGE_COUNT, 2 * len(counts)) and (
