@@ -344,7 +344,7 @@ class RaftNode:
         """Stop leading, and campaign only after every other replica has had its chance."""
         if self._leader and self.peer_ids:
             self._become_follower()
-            self._election_deadline_ms += 2 * self._config.election_timeout_ms
+            self._election_deadline_ms += 2 * self._election_timeout.silence_timeout_ms
 
     def transfer_leadership(self, successor_id: int) -> None:
         """Let `successor_id` campaign once it stores the whole log, or give up after a timeout.
