@@ -31,6 +31,9 @@ it is all of its configuration, and elects itself. Two old disks of five do the 
 Nothing inside the data directory can reveal that, and the write counter of a single replica is inside it. So each replica records the index and term of the last applied change beside its keys.
 A log without that entry is treated like a damaged log that has lost a committed entry, for which the rules existed. The systemd unit allowed writes only to `data/`, and now also to `members/`.
 
+A restore and `--accept-data-loss` at first deleted the record. A replica that was seeded with `--keep-keys` from a backup of its time alone then started a second history.
+Now only reissued keys outdate it. A learner of a single replica had also taken its whole log for committed at a start, as that replica does, although the leader sends an entry before it has stored it.
+
 Waiting for peers before a single replica elects itself was rejected: it slows every start, and fails in a partition. A rollback of the whole directory of every replica of an earlier configuration remains undetected until
 the replicas meet, and is a known issue.
 

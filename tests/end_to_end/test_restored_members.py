@@ -1,9 +1,14 @@
-"""Disaster recoveries of networks whose members have changed."""
+"""Restores and disaster recoveries of networks whose members have changed."""
 
+import contextlib
+import json
 import shutil
 
 import pytest
 
+from mirelay.consensus.log import LogWrite
+from mirelay.consensus.log_store import SqliteLogStore
+from mirelay.consensus.messages import Entry, Rejoin
 from mirelay.contributor.account import fetch_account_status, join_network
 from mirelay.contributor.restores import accept_restore
 from mirelay.contributor.state import StateDirectory
@@ -18,7 +23,7 @@ from tests.support.end_to_end.members import (
     run_network_command,
 )
 from tests.support.end_to_end.replacement import start_successor
-from tests.support.waiting import TIMEOUT_S
+from tests.support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = pytest.mark.slow
 
@@ -110,3 +115,56 @@ async def test_backup_before_changes_lets_the_operator_repeat_them(start_network
         await cluster.wait_until_voter(new_id, TIMEOUT_S)
         await remove_replica(cluster, 0)
         assert await list_signing_voters(network) == [*original_ids[1:], new_id]
+
+
+async def test_replica_that_is_seeded_from_its_time_alone_starts_no_second_history(start_network):
+    network = await start_network(1)
+    cluster, holder = network.cluster, await network.add_contributor()
+    config_path = cluster.layout.get_config_path(Role.REPLICA, 0)
+    backup_directory = network.directory / "backup"
+    await require_success(run_mirelay_process("backup", "create", config_path, backup_directory))
+
+    async def fetch_status():
+        with contextlib.suppress(OSError):
+            return json.loads((await network.send_raw(0, "GET", "/v1/replica")).body)
+
+    with reserve_replicas(2) as addresses:
+        for address in addresses:
+            await add_voter(cluster, address)
+        await network.pay_turn(holder)
+        for index in range(3):
+            cluster.kill_node(Role.REPLICA, index)
+        shutil.rmtree(network.get_data_directory(0).root)
+        await require_success(
+            run_mirelay_process("backup", "restore", backup_directory, config_path, "--keep-keys")
+        )
+        cluster.start_node(Role.REPLICA, 0)
+        status = await wait_until(
+            fetch_status, lambda item: item and (item["has_lost_entries"] or item["is_serving"])
+        )
+        assert not status["is_serving"]
+        for index in (1, 2):
+            cluster.start_node(Role.REPLICA, index)
+        await network.pay_turn(holder)
+        await network.check_weights(0)
+        await network.audit_ledger()
+
+
+async def test_learner_of_a_single_replica_commits_no_entry_at_its_start(start_network):
+    """The leader sends an entry before it has stored it, so its crash can lose that entry."""
+    network = await start_network(1)
+    cluster = network.cluster
+    with reserve_replicas(1) as (address,):
+        await add_learner(cluster, address)
+        await network.validator.stop_polling()
+        cluster.kill_node(Role.REPLICA, 0)
+        directory = network.get_data_directory(1)
+        shutil.copytree(network.get_data_directory(0).root, directory.root)
+        with contextlib.closing(SqliteLogStore(directory.log_path)) as log:
+            hard_state, index = log.load_hard_state(), log.get_last_index() + 1
+            log.write(LogWrite(hard_state, (Entry(index, hard_state.term, Rejoin(1, 1)),)))
+        cluster.start_node(Role.REPLICA, 0)
+        await network.synchronize()
+        cluster.start_node(Role.REPLICA, 1)
+        await cluster.wait_until_voter(1, TIMEOUT_S)
+        assert await list_signing_voters(network) == [0, 1]

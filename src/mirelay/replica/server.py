@@ -93,8 +93,6 @@ async def run_replica(config: ReplicaConfig, *, is_loss_accepted: bool = False) 
         stack.enter_context(lock_directory(directory.root))
         configuration_file = ConfigurationFile(config)
         is_restored = directory.restore_marker_path.exists()
-        if is_restored or is_loss_accepted:
-            configuration_file.remove_record()
         record = configuration_file.load_record()
         is_single = configuration_file.was_single(record)
         counter = open_write_counter(config, is_single)
@@ -129,7 +127,7 @@ async def run_replica(config: ReplicaConfig, *, is_loss_accepted: bool = False) 
             accept_data_loss(log, counter)
         if is_single:
             check_only_copy(directory, log, counter)
-        restore_commit_index(log, len(voter_ids))
+        restore_commit_index(log, len({*voter_ids, config.index}))  # A learner has a leader.
         core = _create_core(
             config,
             state_snapshots,

@@ -49,10 +49,6 @@ class ConfigurationFile:
             return record.voter_ids == (self._config.index,)
         return sum(bool(peer.internal_url) for peer in self._config.replicas) == 1
 
-    def remove_record(self) -> None:
-        if self._path.exists():  # `unlink` fails on a read-only file system even without the file.
-            self._path.unlink()
-
     async def follow_changes(self, runtime: ReplicaRuntime, counter: WriteCounter) -> None:
         """Record each applied change, and keep `counter` where the number of voters needs it."""
         core, config, recorded_index = runtime.core, self._config, GENESIS_INDEX
