@@ -125,6 +125,12 @@ def keep_overturned_version(run):
     run.find_entry(accepted)["events"].append(run.find_events("turn_closed")[0] | fields)
 
 
+@expect_violation("check_undone_turns", "over 64 turns overtook the undo of 1")
+def starve_undo(run):
+    request = {"type": "undo_requested", "undo": {"version": 1, "is_whole": True}}
+    run.entries[-1]["events"] += [request, *65 * run.find_events("turn_submitted")[-1:]]
+
+
 @expect_violation("check_single_child", "child of 0")
 def fork_lineage(run):
     run.find_events("version_accepted")[1]["parent_version"] = 0

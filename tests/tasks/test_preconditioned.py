@@ -107,6 +107,9 @@ def test_split_step_has_the_direction_of_a_whole_one(example_count, expected_siz
         assert session.used_example_count == example_count
     assert [len(call.args[0]) for call in load_batch.call_args_list] == expected_sizes
     assert actual @ expected / np.linalg.norm(actual) / np.linalg.norm(expected) > 0.99
+    # The last examples are not in the slope of the update, which matters only in a tiny batch.
+    max_ratio = 1.05 if example_count > 32 else 2
+    assert 0.95 < np.linalg.norm(actual) / np.linalg.norm(expected) < max_ratio
 
 
 def test_last_step_replaces_the_previous_one_and_changes_only_trailing_parameters():

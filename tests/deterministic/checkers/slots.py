@@ -16,8 +16,13 @@ _SILENCE_MS = 1500
 class _Slot(NamedTuple):
     term: int
     start_index: int  # Entries up to this one were proposed before the slot.
-    end_ms: float
+    max_end_ms: float
+    contact_ms: int  # The newest request of its member, until the first silence.
     permitted_ids: frozenset[int]  # The turns whose slots started no later.
+
+    @property
+    def end_ms(self):
+        return min(self.max_end_ms, self.contact_ms + _SILENCE_MS)
 
 
 class SlotChecker:
@@ -40,8 +45,11 @@ class SlotChecker:
             is_first = (term, turn_id) not in self._known_members
             self._known_members.add((term, turn_id))
             if is_first and head_version == world.checker.lineage.head_version:
-                end_ms = min(time_ms + slot_ms, contact_ms + _SILENCE_MS)
-                self._slots[turn_id] = _Slot(term, node.last_index, end_ms, turn_ids)
+                end_ms = time_ms + slot_ms
+                self._slots[turn_id] = _Slot(term, node.last_index, end_ms, contact_ms, turn_ids)
+            slot = self._slots.get(turn_id)
+            if slot and slot.term == term and contact_ms < slot.end_ms:
+                self._slots[turn_id] = slot._replace(contact_ms=contact_ms)
 
     def record_submission(self, request, term):
         """Count the races, for the coverage. The leader of `term` has received `request`."""
