@@ -48,8 +48,8 @@ These follow by reasoning.
 
 - **The check compares the two candidates:** the inverse and the parent. The gate would refuse most inverses, since they point uphill. A restore discards
   training, so it must win by 5% and three standard errors.
-- **Submissions wait for the undo.** If the inverse competed for the head, a job that is longer than one interval would never win. The slots' clock already stops while the ledger takes no submission.
-- **There is no timeout.** It would turn a validator's outage into a restore. The operator can cancel or revert instead.
+- **Submissions waited for the undo,** until it was [prepared beside the chain](slow-machines.md). If the inverse competed for the head, a job that is longer than one interval would never win. The slots' clock already stops while the ledger takes no submission.
+- **The undo itself has no timeout.** That would turn a validator's outage into a restore. The operator can cancel or revert instead.
 - **An inverse is an ordinary segment,** of 8 bits per parameter. Naming the old segment with a negative factor would need no upload, but
   rebuilding would then depend on an older, possibly archived, version.
 - **The ledger records the share,** or a cheater could shield a backdoor with a self-challenge for harm. The checkers first accepted any share (F1311).
