@@ -17,13 +17,13 @@ from mirelay.protocol.types import MICROS_PER_UNIT
 PAY_HISTORY_LENGTH = 256
 
 _USUAL_SHARE, _MIN_SHARE = Fraction(1, 5), Fraction(7, 100)  # Of `max_reward`.
-_MIN_SAMPLE_SIZE, _MAX_SAMPLE_SIZE = 8, 64
+_MIN_SAMPLE_SIZE, MAX_SAMPLE_SIZE = 8, 64
 _MAX_OMITTED_COUNT = 32
 _MAX_USUAL_LEVEL = 40  # So the highest level always earns `max_reward`.
 _INITIAL_LEVEL = 6  # Otherwise noise would be an ordinary first turn.
 _MARGIN_DEVIATIONS, _MIN_MARGIN, _MAX_MARGIN = 3, 2, 5  # The last two are levels.
 # Evidence is the product of two ratios to their medians. Its full value is 1.
-_EVIDENCE_LIMITS, _EVIDENCE_RAMP = (Fraction(9, 20), Fraction(3, 5)), Fraction(1, 8)
+_EVIDENCE_LIMITS, _EVIDENCE_SLOPE = (Fraction(9, 20), Fraction(3, 5)), 8
 _EVIDENCE_INTERCEPT = Fraction(17, 10)
 _MIN_FULL_SIZE_PERCENT = 12  # Otherwise a majority of negligible deltas would get full pay.
 
@@ -42,11 +42,15 @@ class Standard(NamedTuple):
 
     def compute_weight(self, grade: Grade) -> Fraction:
         """No ratio counts above 1, because a forger can exaggerate each measurement by itself."""
-        evidence = _compute_ratio(grade.agreement_percent, self.median.agreement_percent)
-        evidence *= _compute_ratio(grade.density_percent, self.median.density_percent)
-        share = min(max(evidence - self.min_evidence, Fraction(0)) / _EVIDENCE_RAMP, Fraction(1))
+        agreement, density = self.median.agreement_percent or 1, self.median.density_percent or 1
         full_size = max(2 * self.median.size_percent // 3, _MIN_FULL_SIZE_PERCENT)
-        return share * _compute_ratio(grade.size_percent, full_size)
+        # Integers over a common denominator, because a replay calls this for each sampled audit.
+        numerator, denominator = self.min_evidence.as_integer_ratio()
+        product = min(grade.agreement_percent, agreement) * min(grade.density_percent, density)
+        excess = product * denominator - numerator * agreement * density
+        denominator *= agreement * density
+        share = min(max(_EVIDENCE_SLOPE * excess, 0), denominator)
+        return Fraction(share * min(grade.size_percent, full_size), denominator * full_size)
 
 
 class PayScale(NamedTuple):
@@ -83,12 +87,14 @@ def count_history_versions(parent_version: int) -> int:
 
 def derive_pay_scale(grades: Sequence[Grade], cohort: Cohort, parent_version: int) -> PayScale:
     """`grades` begin with that of the turn to be paid, and continue with the newest."""
-    sample, own_level = grades[: _MAX_SAMPLE_SIZE + 1], grades[0].level
+    sample, own_level = grades[: MAX_SAMPLE_SIZE + 1], grades[0].level
     standard = _derive_standard(sample)
     levels = [item.level for item in sample[1:] if standard.compute_weight(item)]
     levels += [max(own_level, _INITIAL_LEVEL)] * (_MIN_SAMPLE_SIZE - parent_version)
     usual = min(_interpolate_median(levels := levels or [own_level]), Fraction(_MAX_USUAL_LEVEL))
-    deviation = sum(abs(level - usual) for level in levels) / Fraction(len(levels))
+    numerator, denominator = usual.as_integer_ratio()
+    distance = sum(abs(level * denominator - numerator) for level in levels)
+    deviation = Fraction(distance, denominator * len(levels))
     margin = min(max(_MARGIN_DEVIATIONS * deviation, Fraction(_MIN_MARGIN)), Fraction(_MAX_MARGIN))
     # While levels are high, a delta that is derived from public versions reaches a share of them.
     baseline = min(Fraction((usual + 1) // 4), usual - margin)
@@ -124,7 +130,3 @@ def _interpolate_median(levels: Sequence[int]) -> Fraction:
     middle = median_high(levels)
     balance = sum((level > middle) - (level < middle) for level in levels)
     return middle + Fraction(balance, 2 * levels.count(middle))
-
-
-def _compute_ratio(value: int, limit: int) -> Fraction:
-    return Fraction(min(value, limit or 1), limit or 1)

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from mirelay.ledger.rules.pay_formula import (
+    MAX_SAMPLE_SIZE,
     PayScale,
     count_history_versions,
     derive_pay_scale,
@@ -36,10 +37,13 @@ def derive_turn_scale(state: LedgerState, turn: Turn, grade: Grade) -> PayScale:
 
 def _list_recent_audits(state: LedgerState, last_version: int) -> list[Audit]:
     """Return first the newest two of each account, then the third newest of each, and so on."""
-    counts, ranked_audits = Counter[str](), []
+    counts, ranked_audits, first_rank_count = Counter[str](), [], 0
     for account_id, audit in _iterate_audits(state, last_version):
         counts[account_id] += 1
         ranked_audits.append((max(counts[account_id], _MIN_QUOTA), audit))
+        first_rank_count += counts[account_id] <= _MIN_QUOTA
+        if first_rank_count > MAX_SAMPLE_SIZE:  # No older audit would be in the sample.
+            break
     return [audit for _, audit in sorted(ranked_audits, key=lambda item: item[0])]
 
 
