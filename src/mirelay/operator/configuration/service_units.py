@@ -26,7 +26,7 @@ UMask=0077
 NoNewPrivileges=yes
 CapabilityBoundingSet=
 ProtectSystem=strict
-StateDirectory=mirelay/{role}-{index}/{data_directory}
+StateDirectory={state_directories}
 StateDirectoryMode=0700
 ProtectHome=yes
 PrivateTmp=yes
@@ -45,7 +45,6 @@ _ROLE_SETTINGS = {
         "LimitNOFILE=65536\n"
         "# Its workers must keep serving during a handover, so only it receives SIGTERM.\n"
         "KillMode=mixed\n"
-        "StateDirectory=mirelay/replica-{index}/{members}\n"
         "# Its write counter in /dev/shm must survive a restart, so do not set RemoveIPC."
     ),
     Role.VALIDATOR: (
@@ -63,11 +62,12 @@ def get_unit_name(role: Role, index: int) -> str:
 
 
 def format_unit(role: Role, index: int) -> str:
+    names = [DATA_DIRECTORY, *[MEMBERS_DIRECTORY] * (role is Role.REPLICA)]
     return _TEMPLATE.format(
         role=role,
         index=index,
         directory=f"/var/lib/mirelay/{role}-{index}",
         config_file=CONFIG_FILE,
-        data_directory=DATA_DIRECTORY,
-        role_settings=_ROLE_SETTINGS[role].format(index=index, members=MEMBERS_DIRECTORY),
+        state_directories=" ".join(f"mirelay/{role}-{index}/{name}" for name in names),
+        role_settings=_ROLE_SETTINGS[role],
     )
