@@ -33,6 +33,7 @@ class PromiseOracle:
         self.challenges = {}
         self.request_ids = set()
         self.upheld_outcomes = {}  # By turn id.
+        self.rotated_turn_ids = set()  # They were open during a rotation, and never forfeit.
         self.weights_hashes = [genesis.weights_hash]
         self.lineages = [()]  # By version: the turns that its weights consist of.
         self.inverses = [()]  # By version: the turn and the percentage of each that they contain.
@@ -85,6 +86,8 @@ class PromiseOracle:
             case events.ExclusionChanged():
                 self.excluded_ids.discard(event.account_id)
                 self.excluded_ids.update([event.account_id] * event.is_excluded)
+            case events.SecretRotated():
+                self.rotated_turn_ids |= self.assignments.keys() - self.closures.keys()
             case events.NetworkClosed():
                 self.is_closed = True
             case events.TicketIssued():
@@ -129,7 +132,8 @@ class PromiseOracle:
             case events.ChallengeClosed():
                 challenge = self.challenges.pop(event.challenge_id)
                 if event.is_upheld:
-                    outcome = Outcome.VOIDED if challenge.evidence else Outcome.OVERTURNED
+                    is_voided = challenge.evidence or event.turn_id in self.rotated_turn_ids
+                    outcome = Outcome.VOIDED if is_voided else Outcome.OVERTURNED
                     self.upheld_outcomes[event.turn_id] = outcome
             case events.TurnClosed():
                 self._check_closure(event)

@@ -18,7 +18,7 @@ from mirelay.protocol import commands
 from mirelay.protocol.api import Books
 from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.enrollment import Enrollment
-from mirelay.protocol.network import Role
+from mirelay.protocol.network import Member, Role
 from mirelay.protocol.records import Archive
 from mirelay.simulation.checker.books import check_outcome_amounts
 from mirelay.simulation.checker.forfeits import check_forfeits
@@ -33,6 +33,7 @@ from tests.ledger.driver import (
     WINDOW_MS,
     LedgerDriver,
     compute_hash,
+    create_key,
     create_submission,
 )
 from tests.ledger.promise_oracle import PromiseOracle
@@ -99,6 +100,18 @@ class LedgerMachine(RuleBasedStateMachine):
             self.driver.apply(requests[choice])
         else:
             self.driver.send(OPERATOR, requests[choice])
+
+    @rule(is_promoted=st.booleans(), is_removed=st.booleans())
+    def change_replicas(self, is_promoted, is_removed):
+        state = self.driver.state
+        index = sum(role is Role.REPLICA for role, _ in (*state.members, *state.removed_members))
+        key = create_key(f"replica {index}").public_key
+        member = Member(Role.REPLICA, index, 1, key, f"https://{index}:1", f"https://{index}:2")
+        self.driver.send(OPERATOR, commands.AddMember(member))
+        if is_promoted:
+            self.driver.apply(commands.PromoteReplica(index))
+        if is_removed:
+            self.driver.send(OPERATOR, commands.RemoveMember(Role.REPLICA, index))
 
     @rule(
         deposit=st.sampled_from([DEPOSIT, DEPOSIT, 200, 700]),
