@@ -188,9 +188,10 @@ def create_report(
     scenario, turns = description.scenario, list(progress.turns.values())
     scores = {item.version: item for item in history.select_records(VersionScored)}
     resources = summarize_resources(history)
-    start_s = turns[0].assigned_s
-    elapsed_s = max(turn.decided_s or start_s for turn in turns) - start_s
     records = history.select_records(TurnTrained)
+    # The harness can see a short turn's assignment as late as its verdict.
+    start_s = min([turns[0].assigned_s, *(record.start_s for record in records)])
+    elapsed_s = max(turn.decided_s or start_s for turn in turns) - start_s
     kept_turns = list_kept_turns(progress, history)
     gaps_s = [handoff.end_s - handoff.start_s for handoff in list_handoffs(kept_turns)]
     surviving = [record for turn in kept_turns for record in turn.records]
