@@ -201,6 +201,7 @@ list the open ones. [Fault schedules](fault-schedules.md) describes what the sim
 - [The baseline](baseline.md): the first complete relay, with its [report](baseline-report.json).
 - [Validation at full size](full-size-validation.md): validators and replicas at 200M parameters.
 - [The full-size run](full-size-run.md): the target workload on separate machines, with the reports of the [first](full-size-report.json) and the [overlapped](full-size-overlapped-report.json) relay.
+- [40,000 versions](endurance.md): rate, memory and disk under faults, with an archive and new replicas.
 - [Memory growth](memory-growth.md): what grew over hundreds of turns.
 - [5,000 turns](long-chain.md): rate, memory and restarts in a long chain under faults, and the constants that count versions.
 - [Derived parameters](derived-parameters.md): the pace and the segment size from the cost of a handoff.

@@ -10,7 +10,7 @@ from mirelay.ledger.overview import create_ledger_overview, create_network_statu
 from mirelay.protocol import commands
 from mirelay.protocol.evaluations import create_evaluation, is_evaluated_version
 from mirelay.protocol.records import Evaluation
-from tests.ledger.driver import OPERATOR, LedgerDriver
+from tests.ledger.driver import OPERATOR, WINDOW_MS, LedgerDriver
 from tests.support.findings import HARM
 
 
@@ -40,6 +40,25 @@ def test_losses_follow_the_lineage_through_reverts_and_overturned_turns(seed):
         shown_ids = {turn.turn_id for turn in (*overview.recent_turns, *state.open_turns)}
         assert set(overview.undone_turn_ids) == shown_ids - {record.turn_id for record in lineage}
     assert len(lineage) < len(state.turns)
+
+
+def test_evaluation_that_outlasts_the_next_scheduled_version_is_published():
+    driver = LedgerDriver.create_funded()
+    state = driver.state
+    driver.send(OPERATOR, commands.FundPool(128 * state.parameters.max_reward))
+
+    def accept_versions(head_version):
+        while state.head.version < head_version:
+            driver.report_audit(driver.complete_turn(driver.add_account()))
+            driver.advance_time(WINDOW_MS)
+
+    accept_versions(50)
+    driver.report_evaluation(32)
+    assert [item.version for item in state.evaluations] == [32]
+    accept_versions(127)
+    assert state.unevaluated_version == 64
+    accept_versions(128)
+    assert state.unevaluated_version == 128
 
 
 def test_evaluations_are_rare_coarse_and_never_repeated():

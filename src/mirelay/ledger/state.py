@@ -17,7 +17,7 @@ from mirelay.protocol.averages import BiasRefit
 from mirelay.protocol.enrollment import Enrollment
 from mirelay.protocol.entries import LedgerEntry
 from mirelay.protocol.errors import ErrorBody, ErrorCode, RequestError
-from mirelay.protocol.evaluations import is_evaluated_version
+from mirelay.protocol.evaluations import replaces_evaluation
 from mirelay.protocol.network import Genesis, Member, Parameters, RecipeRecord, Role
 from mirelay.protocol.pay import Cohort
 from mirelay.protocol.records import (
@@ -627,7 +627,7 @@ class LedgerState(Struct, kw_only=True):
             self.evaluations = [item for item in self.evaluations if item.version <= restored]
             if (self.unevaluated_version or 0) > restored:
                 self.unevaluated_version = None
-        elif is_evaluated_version(event.version):
+        elif replaces_evaluation(event.version, self.unevaluated_version):
             self.unevaluated_version = event.version
 
     def _close_turn(self, event: events.TurnClosed) -> None:

@@ -6,6 +6,7 @@ from mirelay.protocol.records import Evaluation
 from mirelay.protocol.types import MAX_INTEGER, MICROS_PER_UNIT, to_micros
 
 _MIN_INTERVAL = 16
+_MAX_PENDING_VERSION_COUNT = 512
 _EARLY_VERSIONS = (4, 8)
 _SIGNIFICANT_BIT_COUNT = 4
 _MAX_WORD_ERROR_RATE = 1000  # Insertions can raise it above 1.
@@ -15,6 +16,13 @@ def is_evaluated_version(version: int) -> bool:
     """From version 128 on there are eight per doubling, so their number is logarithmic."""
     interval = max((1 << version.bit_length()) >> _SIGNIFICANT_BIT_COUNT, _MIN_INTERVAL)
     return version in _EARLY_VERSIONS or version % interval == 0
+
+
+def replaces_evaluation(version: int, pending_version: int | None) -> bool:
+    """An evaluation can outlast the schedule's interval, and would then never be published."""
+    pending_version = pending_version or 0
+    is_overdue = version - pending_version >= min(pending_version, _MAX_PENDING_VERSION_COUNT)
+    return is_overdue and is_evaluated_version(version)
 
 
 def create_evaluation(
