@@ -7,7 +7,7 @@ import pytest
 
 from mirelay.ledger.lineage import iterate_lineage
 from mirelay.ledger.overview import create_ledger_overview, create_network_status
-from mirelay.protocol import commands
+from mirelay.protocol import commands, events
 from mirelay.protocol.evaluations import create_evaluation, is_evaluated_version
 from mirelay.protocol.records import Evaluation
 from tests.ledger.driver import OPERATOR, WINDOW_MS, LedgerDriver
@@ -59,6 +59,16 @@ def test_evaluation_that_outlasts_the_next_scheduled_version_is_published():
     assert state.unevaluated_version == 64
     accept_versions(128)
     assert state.unevaluated_version == 128
+
+
+@pytest.mark.parametrize(("rules_version", "expected_version"), [(5, 48), (6, 32)])
+def test_earlier_rules_replace_a_pending_evaluation(rules_version, expected_version):
+    state = LedgerDriver(rules_version=rules_version).state
+    for version in range(1, 49):
+        state.apply_event(
+            events.VersionAccepted(version, version - 1, "0" * 64, None, 0, reasons=())
+        )
+    assert state.unevaluated_version == expected_version
 
 
 def test_evaluations_are_rare_coarse_and_never_repeated():

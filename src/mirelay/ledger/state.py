@@ -627,7 +627,9 @@ class LedgerState(Struct, kw_only=True):
             self.evaluations = [item for item in self.evaluations if item.version <= restored]
             if (self.unevaluated_version or 0) > restored:
                 self.unevaluated_version = None
-        elif replaces_evaluation(event.version, self.unevaluated_version):
+        elif replaces_evaluation(
+            event.version, self.unevaluated_version if self.rules_version >= 6 else None
+        ):
             self.unevaluated_version = event.version
 
     def _close_turn(self, event: events.TurnClosed) -> None:
