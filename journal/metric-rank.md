@@ -3,7 +3,7 @@
 **Problem.** Chat reached 73 and 79% of pooled training's gain, against a goal of 80%, and photos ended up to 5.3 points below it, against 5.
 
 **Decision.** The two preconditioned optimizers use rank 192 instead of 64. It lowers the test loss by 1.1% on chat and 1.5% on photos, and adds half a point to both. Other optimizers only measure norms with the metric, and keep 64.
-So do models above 10M trained parameters: [at 25M](full-size-at-0.6.0.md), validators already spent a third of their time on the metric's products at rank 64, and four of them only just kept up. The limit itself was not tuned.
+So do models above 10M trained parameters: [at 25M](full-size-at-0.6.0.md), validators already spent a third of their time on the metric's products at rank 64, and four of them were busy for 96% of the time. The limit itself was not tuned.
 
 ## Options
 
