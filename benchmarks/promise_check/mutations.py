@@ -84,7 +84,8 @@ def _list_mutations(records: list[Json]) -> list[tuple[str, Json, Json]]:
     lowest_payment = min(payments, key=lambda item: item["reward"])
     last_request = find_last(type="request_applied")
     first_request = next(item for item in items if item.get("type") == "request_applied")
-    deferral = next(item["deferral"] for item in items if item.get("type") == "turn_deferred")
+    deferrals = (item["deferral"] for item in items if item.get("type") == "turn_deferred")
+    deferral = next(item for item in deferrals if item["reason_code"] != "challenge_upheld")
     stale_reply, genesis = (
         next(filter(_is_stale_reply, records)),
         entries[0]["events"][0]["genesis"],
