@@ -39,6 +39,19 @@ After this measurement, the batches of handshakes and admissions grew too, becau
 
 A fixed share of the loop for the crowd was not built. It would idle the leader during each round trip of a handoff.
 
+## Second run
+
+It ran fe58a5e4 on the same machines, with idle priority and the other changes since the first. The hosts' load varies, so the runs are not a controlled comparison.
+
+| Phase | Versions a minute | Share of the first row | Longest gap, s | Median join, by machine, s |
+|---|---|---|---|---|
+| 20,000 online | 55.5 | | 1.5 | |
+| 5,000 join | 46.5 | 84% | 3.8 | 19 to 26 |
+| Again | 48.9 | 88% | 3.0 | 15 to 20 |
+| Again, and 200 of them download | 54.3 | 98% | 3.1 | 12 to 13 |
+
+All 5,000 came online within each phase of 50 s. The leader did not change during the phases, and no promise was broken. In both runs, 19,200 of the 20,000 were polling clients of the crowd's machines.
+
 ## A flood that claims to be turn traffic
 
 `flood:30:3000` kept 3,000 sockets sending a ClientHello to three replicas on two shared cores, from the members' own address. In one run, before idle priority, the replicas shed 3,100 sockets a second.

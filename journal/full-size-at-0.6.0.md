@@ -14,7 +14,7 @@ The third question has [its own entry](crowds-at-rate.md).
 ## The answer
 
 **700 versions paid 1,191 honest people an hour, where 0.5.0 paid 253. Blocks ranged from 1,071 to 1,330, so three of the six after the first reached 1,200.** The last paid 101% of the first.
-The mean gap was 2.72 s against a goal of 2.2, its median 2.29, and its p99 3.4 medians against 3. The gate refused no honest turn. It took three runs.
+The mean gap was 2.72 s against a goal of 2.2, its median 2.29, and its p99 3.4 medians against 3. The gate refused no honest turn, no promise was violated, and no process crashed. It took three runs.
 
 | Run | Commit | Laptops; validators | Versions | Gap, s: mean; median | What ended it |
 |---|---|---|---|---|---|
@@ -130,10 +130,34 @@ The leader's main thread used 73% of a core, and downloads yield above 55%, so [
 | Validator 0 is killed for 30 s | 353 | 2.0, 3.0, 4.7 | |
 | Replica 2 loses its disk | 431 | 5.1, 5.6, 1.9 | It voted 118 s after its start. Its log was too short for a state transfer, so it fetched its blobs entry by entry. |
 
+A newcomer downloaded 262 MB at the median, and each replica grew by 133 GB a day without an archive. The laptops were stopped before the final comparison of the replicas.
+
 ### A bug that only this size showed
 
 Eleven of twelve evaluations were obsolete when they ended. One took 237 s at the median, and the ledger replaced it after 32 or 64 versions, so up to four validators computed one at the same time.
 The dashboard would have shown no quality, and the export no refitted biases. A pending evaluation now stays until it is half as old as the chain. That change has not run at this size.
+
+## Against 0.5.0 on one machine
+
+The scenario of [the earlier comparison](long-chains-of-rules-6.md#against-050-with-home-links) ran alternately on an otherwise idle machine of 32 cores, with cf149dd0 and 66526fd8. No promise was violated.
+
+| Run | People paid an hour | Versions | Honest refusals | Gap, s: mean; median; longest | Final accuracy | Cheaters' credits |
+|---|---|---|---|---|---|---|
+| 0.5.0, delayed by its host | 487 | 30 | 2 | 6.4; 5.1; 13.2 | 78.4 | 0 |
+| 0.6.0 | 1,118 | 64 | 0 | 2.5; 1.5; 8.1 | 84.1 | 15 |
+| 0.5.0 | 569 | 36 | 6 | 5.8; 4.3; 19.1 | 80.0 | 4 |
+| 0.6.0 | 1,106 | 61 | 0 | 2.6; 1.5; 11.1 | 84.4 | 3 |
+| 0.5.0, delayed by its host | 507 | 31 | 0 | 5.5; 4.4; 11.8 | 78.2 | 0 |
+| 0.6.0 | 1,072 | 60 | 0 | 2.6; 1.8; 8.0 | 83.6 | 53 |
+
+**The medians differ by a factor of 2.2, and by 1.9 against the undelayed run. The goal is 3.** The median gap alone would reach it. The mean is 1 s longer, and steps in the slot take 0.5 to 0.8 s of it.
+That suggests members that were not ready, because 16 processes cannot prepare newcomers faster. It was not isolated. Cheaters earned more than under 0.5.0, in twice as many turns, which was not examined.
+
+## The promise check
+
+`benchmarks.promise_check run` ran once at 11d96808, with its default seed. It found no violation in the two histories, which have 686 and 711 versions of turns.
+It failed at first, because one mutation went undetected: that altered the deferral of an upheld challenge, which another rule checks. It now alters that of a failed turn, and every mutation of the same record is detected.
+The gate accepted 9 of 16 ascents in the first history, and at least three earned credits (F68). The check does not yet change members, use an archive policy, or pause for pay.
 
 ## What stands in the way
 
