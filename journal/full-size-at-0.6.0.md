@@ -156,7 +156,7 @@ That suggests members that were not ready, because 16 processes cannot prepare n
 ## The promise check
 
 `benchmarks.promise_check run` ran once at 11d96808, with its default seed. It found no violation in the two histories, which have 686 and 711 versions of turns.
-It failed at first, because one mutation went undetected: that altered the deferral of an upheld challenge, which another rule checks. It now alters that of a failed turn, and every mutation of the same record is detected.
+It failed at first, because one mutation went undetected: that altered the deferral of an upheld challenge, whose `end_ms` the checker does not verify. It now alters that of a failed turn, and every mutation of the same record is detected.
 The gate accepted 9 of 16 ascents in the first history, and at least three earned credits (F68). The check does not yet change members, use an archive policy, or pause for pay.
 
 ## What stands in the way
